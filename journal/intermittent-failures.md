@@ -73,4 +73,4 @@ about 150, but passed 16 of 16 runs with `nice` up to 15. In the slowest, of 107
 ## A planted bug that a new check caught first
 
 `checker_catches_a_vote_from_an_old_disk` failed once, because the gateways noticed the [old shard](old-shards.md) and answered 503 before any read missed a key.
-The planted bug now also ends that periodic check. The test and the violation that it expects are unchanged.
+The planted bug now also ends that periodic check, the comparison under each leadership, and that of the volume marks. The test and the violation that it expects are unchanged.

@@ -19,4 +19,4 @@ first append wait for it was rejected, because a voter's hung data disk would th
 
 Keys in the tail of a known volume still get 404 while too few of its holders are up to decode it. Nothing is freed meanwhile.
 
-Tests: `test_nothing_is_freed_while_absent_nodes_may_have_newer_files` and `test_backup_is_detected_without_the_files_of_newer_volumes`. Both fail with the unfixed program.
+Tests: `test_nothing_is_freed_while_absent_nodes_may_have_newer_files` and `test_backup_is_detected_without_the_files_of_newer_volumes`. The first was seen to fail with the unfixed program; the second waits for marks, which that program does not write.

@@ -1,9 +1,6 @@
 """Metadata from a backup, while the proof of that is out of a gateway's reach."""
 
-import itertools
-import os
 import shutil
-import signal
 import subprocess
 from contextlib import suppress
 
@@ -11,36 +8,20 @@ import pytest
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 
+from support.backups import (
+    NARROW_PROFILE,
+    NODE_NAMES,
+    choose_absent_holders,
+    create_backup,
+    get_raft_directory,
+    restore_backup,
+)
 from support.cluster import wait_until
-from support.processes import get_pid
 from support.records import recover_cluster
 from support.s3 import Upload, generate_bytes, read_object
 
-NODE_NAMES = [f"node-{index}" for index in range(9)]
 CLUSTER_OPTIONS = ["--gateways=1", "--catalog-shards=1", "--repair-delay=1h", "--cache-size=0"]
 SINGLE_ATTEMPT = Config(retries={"total_max_attempts": 1})
-
-
-def get_raft_directory(cluster, name: str):
-    return cluster.directory / "data" / name / "raft"
-
-
-def create_backup(cluster, directory) -> None:
-    pids = [get_pid(cluster, name) for name in NODE_NAMES]
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
-    try:
-        for name in NODE_NAMES:
-            shutil.copytree(get_raft_directory(cluster, name), directory / name)
-    finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
-
-
-def restore_backup(cluster, directory) -> None:
-    for name in NODE_NAMES:
-        shutil.rmtree(get_raft_directory(cluster, name))
-        shutil.move(directory / name, get_raft_directory(cluster, name))
 
 
 def lose_metadata(cluster) -> None:
@@ -77,27 +58,15 @@ def wait_for_keys(cluster, *keys: str) -> None:
 
 
 def test_nothing_is_freed_while_absent_nodes_may_have_newer_files(start_small_cluster, tmp_path):
-    # Five voters, and a volume that cannot be decoded without two holders of one group.
     with start_small_cluster(
-        *CLUSTER_OPTIONS, node_count=9, profile="6,3,3,1,196608", CLAST_MAX_ACTIVE_VOLUMES="1"
+        *CLUSTER_OPTIONS, node_count=9, profile=NARROW_PROFILE, CLAST_MAX_ACTIVE_VOLUMES="1"
     ) as cluster:
         client, data = cluster.create_client(), generate_bytes(3 << 20)
         client.create_bucket(Bucket="archive")
         upload = Upload(client, "archive", "key")
         parts = upload.upload_parts([data])
 
-        def list_voter_sets() -> list[set[str]]:
-            return [set(group["voters"]) for group in cluster.get_report("status")["raft_groups"]]
-
-        wait_until(lambda: all(len(names) == 5 for names in list_voter_sets()), "all nodes vote")
-        voter_sets = list_voter_sets()
-        holders = [slot["node"] for slot in cluster.get_report("volume", "show", "1")["slots"]]
-        absent_nodes = next(
-            set(pair)
-            for start in (0, 3, 6)
-            for pair in itertools.combinations(holders[start : start + 3], 2)
-            if not any(set(pair) <= names for names in voter_sets)
-        )
+        absent_nodes = choose_absent_holders(cluster)
         create_backup(cluster, tmp_path)
         upload.complete(parts)
         cluster.run_dev_command("kill", "--all")

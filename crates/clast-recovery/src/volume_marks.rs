@@ -131,6 +131,11 @@ pub(crate) async fn compare_volume_marks(
 
 /// Records the proof in `history`, if there is one. It must precede the gateway's first change.
 pub async fn check_volume_marks(cluster: &ClusterHandle, history: &HistoryGuard) {
+    // This check would hide the planted bug from the history checker, which it is meant to test.
+    #[cfg(feature = "fault-injection")]
+    if clast_faults::is_fault_set("bug_vote_from_old_disk") {
+        return;
+    }
     match compare_volume_marks(cluster).await {
         Ok(Some(proof)) => history.record_proof(proof),
         Ok(None) => {}

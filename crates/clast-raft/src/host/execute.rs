@@ -58,7 +58,12 @@ pub(super) async fn execute_operation(
     let instance = instance.ok_or_else(|| Refusal::from_transient("the node is not the leader"))?;
     instance.check_state()?;
     let leadership = instance.get_leadership();
-    if (request.leadership).is_some_and(|expected| expected != leadership) {
+    let expected_leadership = request.leadership;
+    // The comparison that a refusal causes would hide the planted bug from the history checker.
+    #[cfg(feature = "fault-injection")]
+    let expected_leadership =
+        expected_leadership.filter(|_| !clast_faults::is_fault_set("bug_vote_from_old_disk"));
+    if expected_leadership.is_some_and(|expected| expected != leadership) {
         return Err(Refusal::OtherLeadership(leadership));
     }
     if !matches!(operation, Operation::Watch { .. }) {

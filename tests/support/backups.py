@@ -1,0 +1,52 @@
+"""Backs up and restores the Raft stores of a cluster of nine nodes."""
+
+import itertools
+import os
+import shutil
+import signal
+
+from support.cluster import wait_until
+from support.processes import get_pid
+
+NODE_NAMES = [f"node-{index}" for index in range(9)]
+# Five voters, and volumes that cannot be decoded without two holders of one group.
+NARROW_PROFILE = "6,3,3,1,196608"
+
+
+def get_raft_directory(cluster, name: str):
+    return cluster.directory / "data" / name / "raft"
+
+
+def create_backup(cluster, directory) -> None:
+    pids = [get_pid(cluster, name) for name in NODE_NAMES]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        for name in NODE_NAMES:
+            shutil.copytree(get_raft_directory(cluster, name), directory / name)
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def restore_backup(cluster, directory) -> None:
+    for name in NODE_NAMES:
+        shutil.rmtree(get_raft_directory(cluster, name))
+        shutil.move(directory / name, get_raft_directory(cluster, name))
+
+
+def choose_absent_holders(cluster) -> set[str]:
+    """In `NARROW_PROFILE`, return two nodes that volume 1 needs and a cold start does not."""
+
+    def list_voter_sets() -> list[set[str]]:
+        return [set(group["voters"]) for group in cluster.get_report("status")["raft_groups"]]
+
+    wait_until(lambda: all(len(names) == 5 for names in list_voter_sets()), "all nodes vote")
+    voter_sets = list_voter_sets()
+    holders = [slot["node"] for slot in cluster.get_report("volume", "show", "1")["slots"]]
+    return next(
+        set(pair)
+        for start in (0, 3, 6)
+        for pair in itertools.combinations(holders[start : start + 3], 2)
+        if not any(set(pair) <= names for names in voter_sets)
+    )
