@@ -14,5 +14,10 @@ slot files that the failing recovery saw.
 Tests: `release_that_holders_missed_is_a_loss_only_if_it_may_hold_a_manifest_copy` and
 `tail_is_uncommitted_if_more_files_of_its_write_epoch_than_the_tolerance_end_before_it`, both seen to fail without the fixes. The other three fixes have only the simulation as their test.
 
-One case is left. If at most 3 reachable files lack an interrupted manifest copy, and the absent holders could complete it, the files look exactly like those of an
+Two cases are left. If at most 3 reachable files lack an interrupted manifest copy, and the absent holders could complete it, the files look exactly like those of an
 acknowledged key with old disks. The recovery must report that.
+
+In the second (simulation seed 3890 of 56459e4), three original files have an interrupted append, two holders are absent, and the other four files were repaired since and end before
+it. Applying the rule for interrupted manifest copies to every tail removed that report, but failed `files_of_unfinished_transfers_do_not_hide_the_tail`: an unfinished transfer
+of format 2 has the same header as a finished one, so a real loss would go unreported. The attempt was undone. A fix needs a header that proves a finished transfer.
+`known_issue_tail_that_more_repaired_files_than_the_tolerance_lack_is_no_loss` shows the case. The report ends when the holders return.

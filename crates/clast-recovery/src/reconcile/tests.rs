@@ -438,6 +438,25 @@ fn tail_is_uncommitted_if_more_files_of_its_write_epoch_than_the_tolerance_end_b
 }
 
 #[test]
+#[should_panic(expected = "an uncommitted tail is reported as a loss")]
+fn known_issue_tail_that_more_repaired_files_than_the_tolerance_lack_is_no_loss() {
+    let mut evidence = create_evidence(&[(1, 0..80)]);
+    evidence.entry = None;
+    evidence.files.truncate(7);
+    for file in &mut evidence.files[..3] {
+        (file.runs[0].1.end, file.witnessed_length) = (100, Some(100));
+    }
+    for file in &mut evidence.files[3..] {
+        file.id.generation.0 += 100;
+    }
+    let holes = evidence.reconcile_volume().unwrap().unexplained_holes;
+    assert!(
+        holes.is_empty(),
+        "an uncommitted tail is reported as a loss"
+    );
+}
+
+#[test]
 fn undecodable_tail_of_a_staging_volume_loses_no_absent_slot() {
     let mut evidence = create_evidence(&[(1, 0..120)]);
     evidence.id = VolumeId(VolumeId::STAGING_BASE.0 + 1);
