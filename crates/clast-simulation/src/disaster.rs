@@ -54,6 +54,7 @@ impl Schedule {
                 .await?;
             if has_lost_cluster {
                 self.cancel_restored_drains().await?;
+                self.lift_restored_quarantines().await?;
             }
             if is_tolerated {
                 self.wait_for_write().await?;
@@ -100,6 +101,15 @@ impl Schedule {
         if !names.is_empty() {
             self.retry_request(|gateway| change_membership(gateway, names, Membership::Active))
                 .await?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::cancel_restored_drains`]. Every quarantine is lifted in its own round.
+    async fn lift_restored_quarantines(self) -> anyhow::Result<()> {
+        let view = self.cluster.observer.load_view()?;
+        for node in view.topology().nodes().filter(|node| node.quarantined) {
+            self.lift_quarantine(&node.name).await?;
         }
         Ok(())
     }

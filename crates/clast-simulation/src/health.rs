@@ -169,6 +169,20 @@ impl Schedule {
         .await
     }
 
+    /// Fails if the node `name` has never lied.
+    pub async fn lift_quarantine(self, name: &String) -> Result<(), Violation> {
+        let is_dishonest = self.cluster.dishonest_nodes.borrow().contains(name);
+        ViolationKind::Misbehaviour.require_that(is_dishonest, || {
+            format!("the honest node {name} is in quarantine")
+        })?;
+        let name = name.clone();
+        self.retry_request(|gateway| async move {
+            gateway.integrity().set_quarantine(&name, false).await?;
+            Ok(())
+        })
+        .await
+    }
+
     /// Also lifts the quarantine of nodes that have stopped lying.
     async fn check_health(self) -> anyhow::Result<()> {
         // The volume table does not show what a restarting node is about to report.
@@ -178,15 +192,7 @@ impl Schedule {
             let node = view.topology().find_node(name).filter(|node| node.is_up());
             ensure!(node.is_some(), "{name} is down");
             if node.is_some_and(|node| !node.is_readable()) {
-                let is_dishonest = self.cluster.dishonest_nodes.borrow().contains(name);
-                ViolationKind::Misbehaviour.require_that(is_dishonest, || {
-                    format!("the honest node {name} is in quarantine")
-                })?;
-                let name = name.clone();
-                self.retry_request(|gateway| async move {
-                    Ok(gateway.integrity().set_quarantine(&name, false).await?)
-                })
-                .await?;
+                self.lift_quarantine(name).await?;
             }
         }
         let view = self.cluster.observer.load_view()?;
