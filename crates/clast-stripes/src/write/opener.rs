@@ -4,7 +4,7 @@
 //! volumes. The holders are probed first: a volume created on a node whose death the failure
 //! detector has not committed yet would be degraded from the start.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,7 +15,7 @@ use clast_metadata::{ClusterView, MetadataError, Rejection};
 use clast_planner::capacity::accepts_data;
 use clast_planner::placement::{PlacementError, has_one_site_per_group, place_spread_volume};
 use clast_planner::spread::UnitRowPreference;
-use clast_planner::{Node, NodeId, Volume, VolumeClass, VolumeEpoch, VolumeId, WriteEpoch};
+use clast_planner::{Node, NodeId, SiteId, Volume, VolumeClass, VolumeEpoch, VolumeId, WriteEpoch};
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::failure_times::FailureTimes;
@@ -25,7 +25,7 @@ use clast_runtime::worker::TaskGroup;
 use parking_lot::Mutex;
 
 use super::appender::{Appender, HolderError};
-use super::probe::probe_nodes;
+use super::probe::{find_silent_sites, probe_nodes};
 use super::volume_task::can_append_chunk;
 
 /// How long a node that failed a probe or an append is kept out of volumes.
@@ -268,18 +268,28 @@ impl Opener {
         // No suspicion expires within the loop, which could otherwise probe the same nodes forever.
         self.suspects.remove_expired_failures(SUSPICION_PERIOD);
         (self.full_volumes.lock()).retain(|_, (_, time)| time.elapsed() < FULL_DISK_PERIOD);
+        let mut silent_sites = BTreeSet::new();
         loop {
             let view = self.cluster.get_view();
+            let mut candidate = self.choose_candidate(request, &view, &matrix, &silent_sites);
+            if candidate.is_err() && !silent_sites.is_empty() {
+                candidate = self.choose_candidate(request, &view, &matrix, &BTreeSet::new());
+            }
             let Candidate {
                 existing,
                 mut holders,
-            } = self.choose_candidate(request, &view, &matrix)?;
+            } = candidate?;
             let reopened = existing.map(|(id, _)| id);
             let (reports, check) = tokio::join!(
                 probe_nodes(&self.cluster, view.topology(), &holders),
                 self.holder_check.check_holders(&view, &holders, reopened)
             );
             if reports.len() < holders.len() {
+                let nodes = holders
+                    .iter()
+                    .filter_map(|&id| view.topology().get_node(id));
+                let answers = nodes.map(|node| (node.site, reports.contains_key(&node.id)));
+                silent_sites.extend(find_silent_sites(answers));
                 holders.retain(|holder| !reports.contains_key(holder));
                 self.suspect_nodes(&holders);
                 continue;
@@ -337,6 +347,7 @@ impl Opener {
         request: &OpenRequest,
         view: &ClusterView,
         matrix: &Matrix,
+        excluded_sites: &BTreeSet<SiteId>,
     ) -> Result<Candidate, OpenError> {
         let (profile, topology) = (self.cluster.profile, view.topology());
         let open_volumes = request.open_volumes.iter().map(Arc::as_ref);
@@ -353,7 +364,8 @@ impl Opener {
             open_volumes,
             recent_volumes,
         );
-        let is_usable = self.build_node_filter();
+        let node_filter = self.build_node_filter();
+        let is_usable = |node: &Node| node_filter(node) && !excluded_sites.contains(&node.site);
         if request.class.is_archive()
             && let Some(volume) = self.choose_sealed_volume(view, &is_usable, preference)
         {
