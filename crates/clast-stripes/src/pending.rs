@@ -3,10 +3,12 @@
 //! Only this process knows such a chunk, so it alone can decide that nothing will refer to it. Once
 //! a command has been sent, its outcome may be unknown, and the decision belongs to the catalog.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use clast_metadata::{ChunkRef, MAX_PAGE_LENGTH, MetadataError};
-use clast_planner::ChunkAddress;
+use clast_planner::{ChunkAddress, VolumeId, WriteEpoch};
 use clast_runtime::cluster::ClusterHandle;
 use parking_lot::Mutex;
 
@@ -15,19 +17,39 @@ const MAX_ABANDONED_CHUNK_COUNT: usize = 1 << 20;
 
 /// Dropped chunks that are not yet in a release queue of the catalog.
 #[derive(Clone, Debug, Default)]
-pub struct AbandonedChunks(Arc<Mutex<Vec<ChunkAddress>>>);
+pub struct AbandonedChunks(Arc<Mutex<ChunkTable>>);
+
+#[derive(Debug, Default)]
+struct ChunkTable {
+    addresses: Vec<ChunkAddress>,
+    /// The number of [`PendingChunk`]s in each write epoch that has any.
+    pending_counts: BTreeMap<(VolumeId, WriteEpoch), usize>,
+}
 
 impl AbandonedChunks {
     /// Takes ownership of the newly committed `chunk`.
     pub fn track_chunk(&self, chunk: ChunkRef) -> PendingChunk {
+        let epoch = (chunk.address.volume, chunk.address.write_epoch);
+        *self.0.lock().pending_counts.entry(epoch).or_default() += 1;
         PendingChunk {
             chunk,
-            owner: Some(self.clone()),
+            owner: self.clone(),
+            is_retained: false,
         }
     }
 
+    /// Returns whether `write_epoch` of `volume` has a chunk that only this process knows.
+    pub fn has_chunks(&self, volume: VolumeId, write_epoch: WriteEpoch) -> bool {
+        let table = self.0.lock();
+        table.pending_counts.contains_key(&(volume, write_epoch))
+            || table
+                .addresses
+                .iter()
+                .any(|address| address.volume == volume)
+    }
+
     fn take_page(&self) -> Option<Vec<ChunkAddress>> {
-        let mut addresses = self.0.lock();
+        let addresses = &mut self.0.lock().addresses;
         let start = addresses.len().saturating_sub(MAX_PAGE_LENGTH);
         (!addresses.is_empty()).then(|| addresses.split_off(start))
     }
@@ -44,7 +66,7 @@ pub async fn queue_abandoned_chunks(
         let result = metadata
             .queue_unreferenced_chunks(shard, addresses.clone())
             .await;
-        result.inspect_err(|_| chunks.0.lock().extend(addresses))?;
+        result.inspect_err(|_| chunks.0.lock().addresses.extend(addresses))?;
     }
     Ok(())
 }
@@ -53,7 +75,8 @@ pub async fn queue_abandoned_chunks(
 #[derive(Debug)]
 pub struct PendingChunk {
     chunk: ChunkRef,
-    owner: Option<AbandonedChunks>,
+    owner: AbandonedChunks,
+    is_retained: bool,
 }
 
 impl PendingChunk {
@@ -68,18 +91,25 @@ impl PendingChunk {
         if clast_faults::is_fault_set("bug_release_retained_chunks") {
             return self.chunk;
         }
-        self.owner = None;
+        self.is_retained = true;
         self.chunk
     }
 }
 
 impl Drop for PendingChunk {
     fn drop(&mut self) {
-        if let Some(AbandonedChunks(addresses)) = &self.owner {
-            let mut addresses = addresses.lock();
-            if addresses.len() < MAX_ABANDONED_CHUNK_COUNT {
-                addresses.push(self.chunk.address);
+        let (mut table, address) = (self.owner.0.lock(), self.chunk.address);
+        if let Entry::Occupied(mut count) = table
+            .pending_counts
+            .entry((address.volume, address.write_epoch))
+        {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
             }
+        }
+        if !self.is_retained && table.addresses.len() < MAX_ABANDONED_CHUNK_COUNT {
+            table.addresses.push(address);
         }
     }
 }
@@ -101,5 +131,10 @@ mod tests {
         abandoned.track_chunk(retained).into_retained();
         assert_eq!(abandoned.take_page(), Some(vec![dropped.address]));
         assert_eq!(abandoned.take_page(), None);
+        let has_chunks =
+            || abandoned.has_chunks(retained.address.volume, retained.address.write_epoch);
+        assert!(!has_chunks());
+        let _pending = abandoned.track_chunk(retained);
+        assert!(has_chunks());
     }
 }

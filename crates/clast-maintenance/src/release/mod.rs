@@ -55,7 +55,7 @@ pub fn create_workers(
     );
 
     let queueing = Worker::from_pass("queue abandoned chunks", POLL_INTERVAL, {
-        let cluster = cluster.clone();
+        let (cluster, abandoned_chunks) = (cluster.clone(), abandoned_chunks.clone());
         move || queue_abandoned_chunks(cluster.clone(), abandoned_chunks.clone())
     });
     let draining = Worker::from_pass("drain release queues", POLL_INTERVAL, {
@@ -77,8 +77,12 @@ pub fn create_workers(
     let collector = staging::StagingCollector::new(cluster.clone(), deleted_volumes);
     vec![
         Worker::new(collector.run_passes()).require_history_check(),
-        Worker::new(orphans::run_orphan_marker(cluster.clone(), initial_view))
-            .require_history_check(),
+        Worker::new(orphans::run_orphan_marker(
+            cluster.clone(),
+            initial_view,
+            abandoned_chunks,
+        ))
+        .require_history_check(),
         Worker::new(marks::run_mark_verifier(cluster.clone())),
         queueing.require_history_check(),
         draining.require_history_check(),

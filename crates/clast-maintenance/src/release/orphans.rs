@@ -1,18 +1,19 @@
 //! Marks the stripes that a gateway had committed for its requests in progress when it was killed.
 //!
 //! Only that process knew them, so their absence from the catalog is all the evidence there is (I10).
-//! The search covers the write epochs that the end of its session sealed. It is not stored: if the
-//! searching gateway stops too, the stripes stay ordinary data.
+//! The search covers the write epochs that its session had not settled. For an epoch that was opened
+//! before format 17, only the view shows the owner, and only until the volume is sealed.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_metadata::{ClusterView, MetadataError};
-use clast_planner::{GatewaySession, VolumeId, WriteEpoch};
+use clast_metadata::{ClusterView, MetadataError, OwnedEpoch};
+use clast_planner::GatewaySession;
 use clast_protocol::record::get_record_length;
 use clast_rpc::FormatVersion;
 use clast_runtime::cluster::{ClusterHandle, is_assigned};
+use clast_stripes::pending::AbandonedChunks;
 use tokio::time::{Instant, sleep};
 
 use super::references::find_unreferenced_records;
@@ -21,23 +22,12 @@ use super::{POLL_INTERVAL, mark_ranges};
 /// Lets the session's last commands be applied, and its queued chunks be released.
 const SEARCH_DELAY: Duration = Duration::from_secs(20);
 
-/// An archive volume that `session` has appended to.
-#[derive(Clone, Copy)]
-struct OwnedEpoch {
-    session: GatewaySession,
-    volume: VolumeId,
-    write_epoch: WriteEpoch,
-}
+/// How often the unsettled epochs are listed.
+const LISTING_INTERVAL: Duration = Duration::from_secs(10);
 
 fn iter_owned_epochs(view: &ClusterView) -> impl Iterator<Item = OwnedEpoch> {
-    let volumes = view.open_volumes().filter(|volume| !volume.id.is_staging());
-    volumes.filter_map(|volume| {
-        Some(OwnedEpoch {
-            session: volume.owner?,
-            volume: volume.id,
-            write_epoch: volume.current_write_epoch(),
-        })
-    })
+    view.open_volumes()
+        .filter_map(|volume| OwnedEpoch::from_volume(volume))
 }
 
 /// Returns whether `session` has its lease, or `None` if its gateway has registered again.
@@ -46,36 +36,85 @@ fn find_lease_state(view: &ClusterView, session: GatewaySession) -> Option<bool>
     (record.session == session).then_some(record.is_live)
 }
 
-/// Searches the volumes of this gateway's previous session, which `initial_view` shows if it precedes
-/// the registration, and then its share of the volumes of each expired lease.
-pub(super) async fn run_orphan_marker(cluster: Arc<ClusterHandle>, initial_view: Arc<ClusterView>) {
-    let schedule_search = |epoch| (Instant::now() + SEARCH_DELAY, epoch);
-    let mut searches = VecDeque::from_iter(
+/// Settles this gateway's epochs, and searches its share of those of ended sessions. `initial_view` shows
+/// the open volumes of its previous session if it precedes the registration.
+pub(super) async fn run_orphan_marker(
+    cluster: Arc<ClusterHandle>,
+    initial_view: Arc<ClusterView>,
+    chunks: AbandonedChunks,
+) {
+    let mut due_times = BTreeMap::new();
+    let mut ended_epochs = Vec::from_iter(
         iter_owned_epochs(&initial_view)
-            .filter(|epoch| epoch.session.gateway == cluster.session.gateway)
-            .map(schedule_search),
+            .filter(|epoch| epoch.session.gateway == cluster.session.gateway),
     );
-    let mut previous_view = initial_view;
+    let (mut previous_view, mut listing_time) = (initial_view, Instant::now());
+    let mut idle_epochs = Vec::new();
     loop {
-        sleep(POLL_INTERVAL).await;
         let view = cluster.get_view();
-        let is_expired = |epoch: &OwnedEpoch| {
-            find_lease_state(&view, epoch.session) == Some(false)
-                && is_assigned(&cluster, &view, epoch.volume.0)
-        };
-        searches.extend(
+        let is_own_share = |epoch: &OwnedEpoch| is_assigned(&cluster, &view, epoch.volume.0);
+        let is_expired = |epoch: &OwnedEpoch| find_lease_state(&view, epoch.session) == Some(false);
+        ended_epochs.extend(
             iter_owned_epochs(&previous_view)
                 .filter(is_expired)
-                .map(schedule_search),
+                .filter(is_own_share),
         );
-        previous_view = view;
-        if let Some((_, epoch)) = searches.pop_front_if(|(due_time, _)| *due_time <= Instant::now())
-            && let Err(error) = mark_orphans(&cluster, epoch).await
-        {
-            tracing::debug!(volume = %epoch.volume, %error, "the search for unreferenced stripes will be retried");
-            searches.push_back(schedule_search(epoch));
+        if listing_time <= Instant::now() {
+            let epochs = cluster
+                .metadata
+                .list_unsettled_epochs()
+                .await
+                .unwrap_or_default();
+            idle_epochs = settle_own_epochs(&cluster, &chunks, &epochs, &idle_epochs).await;
+            let has_ended =
+                |epoch: &OwnedEpoch| find_lease_state(&view, epoch.session) != Some(true);
+            ended_epochs.extend(epochs.into_iter().filter(has_ended).filter(is_own_share));
+            listing_time = Instant::now() + LISTING_INTERVAL;
         }
+        for epoch in ended_epochs.drain(..) {
+            due_times
+                .entry(epoch)
+                .or_insert_with(|| Instant::now() + SEARCH_DELAY);
+        }
+        previous_view = view;
+        if let Some((&epoch, &due_time)) = due_times.iter().min_by_key(|(_, time)| **time)
+            && due_time <= Instant::now()
+        {
+            due_times.remove(&epoch);
+            if let Err(error) = mark_orphans(&cluster, epoch).await {
+                tracing::debug!(volume = %epoch.volume, %error, "the search for unreferenced stripes will be retried");
+                ended_epochs.push(epoch);
+            }
+        }
+        sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Returns those of this session's `epochs` that are sealed and have no pending chunk. It settles the ones
+/// that were so at the previous listing too, because commits and catalog commands may have been in flight.
+async fn settle_own_epochs(
+    cluster: &ClusterHandle,
+    chunks: &AbandonedChunks,
+    epochs: &[OwnedEpoch],
+    previous_idle_epochs: &[OwnedEpoch],
+) -> Vec<OwnedEpoch> {
+    let view = cluster.get_view();
+    let is_idle = |epoch: &OwnedEpoch| {
+        let is_sealed = view.get_volume(epoch.volume).is_some_and(|volume| {
+            volume.current_write_epoch() >= epoch.write_epoch
+                && OwnedEpoch::from_volume(volume) != Some(*epoch)
+        });
+        epoch.session == cluster.session
+            && is_sealed
+            && !chunks.has_chunks(epoch.volume, epoch.write_epoch)
+    };
+    let idle_epochs = Vec::from_iter(epochs.iter().copied().filter(is_idle));
+    let mut settled_epochs = idle_epochs.clone();
+    settled_epochs.retain(|epoch| previous_idle_epochs.contains(epoch));
+    if let Err(error) = cluster.metadata.settle_epochs(settled_epochs).await {
+        tracing::debug!(%error, "settling write epochs will be retried");
+    }
+    idle_epochs
 }
 
 async fn mark_orphans(cluster: &ClusterHandle, epoch: OwnedEpoch) -> Result<(), MetadataError> {
@@ -100,5 +139,5 @@ async fn mark_orphans(cluster: &ClusterHandle, epoch: OwnedEpoch) -> Result<(), 
             .collect();
         mark_ranges(cluster, volume, ranges).await?;
     }
-    Ok(())
+    cluster.metadata.settle_epochs(vec![epoch]).await
 }

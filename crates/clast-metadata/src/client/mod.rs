@@ -15,6 +15,7 @@ mod search_batch;
 mod secondary;
 mod staging;
 mod superseded;
+mod unsettled_epochs;
 mod volumes;
 
 use std::sync::Arc;

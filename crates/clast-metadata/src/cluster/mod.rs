@@ -28,6 +28,7 @@ pub(crate) mod stuck_volumes;
 pub(crate) mod tails;
 pub(crate) mod types;
 pub(crate) mod unreferenced;
+pub(crate) mod unsettled_epochs;
 pub(crate) mod volume_store;
 pub(crate) mod volumes;
 pub(crate) mod waveform_marks;
@@ -64,6 +65,7 @@ use staging::DeleteStagingVolumes;
 use stuck_volumes::ReportStuckVolumes;
 use tails::KeepTail;
 use unreferenced::{ReleaseUndecodableRanges, SetUnreferencedMarks};
+use unsettled_epochs::{ListUnsettledEpochs, SettleEpochs};
 use volumes::{
     AdvanceLengths, CreateVolume, GetVolume, ReleaseRanges, ReopenVolume, SealVolume,
     SetTemplateMatrix,
@@ -102,6 +104,7 @@ crate::request::define_machine! {
         CreateVolume,
         ReopenVolume,
         SealVolume,
+        SettleEpochs,
         KeepTail,
         DeleteStagingVolumes,
         AdvanceLengths,
@@ -141,6 +144,7 @@ crate::request::define_machine! {
         HasRegistered,
         GetNode,
         GetVolume,
+        ListUnsettledEpochs,
         GetBucket,
         ListOwnSlots,
         ListOwnDisks,

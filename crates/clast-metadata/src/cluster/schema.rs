@@ -19,7 +19,10 @@ use super::withdrawals::Withdrawal;
 use crate::error::Outcome;
 use crate::recovery::RECOVERY_EPOCH;
 use crate::table::Table;
-use crate::{AccessKey, Bucket, GatewayRecord, Rejection, RepairCounters, ShardPosition, UniqueId};
+use crate::{
+    AccessKey, Bucket, GatewayRecord, OwnedEpoch, Rejection, RepairCounters, ShardPosition,
+    UniqueId,
+};
 
 /// The last issued number, by [`Sequence`].
 const SEQUENCES: Table<u64> = Table::new(1);
@@ -63,6 +66,8 @@ pub(super) const BUCKETS: Table<Bucket> = Table::new(19);
 pub(super) const ACCESS_KEYS: Table<AccessKey> = Table::new(20);
 /// The key of its row in [`VOLUME_CREATIONS`], by staging volume.
 pub(super) const STAGING_CREATIONS: Table<UniqueId> = Table::new(25);
+/// By volume and write epoch.
+pub(super) const UNSETTLED_EPOCHS: Table<OwnedEpoch> = Table::new(26);
 /// One row, absent until a setting is changed.
 pub(super) const SETTINGS: Table<ClusterSettings> = Table::new(30);
 /// By gateway.

@@ -349,3 +349,25 @@ impl AccessKey {
         }
     }
 }
+
+/// A write epoch of an archive volume, and the session that has appended in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OwnedEpoch {
+    /// The owner.
+    pub session: GatewaySession,
+    /// The volume.
+    pub volume: VolumeId,
+    /// The epoch.
+    pub write_epoch: WriteEpoch,
+}
+
+impl OwnedEpoch {
+    /// Returns the current epoch of `volume`, if that is an open archive volume.
+    pub fn from_volume<M>(volume: &clast_planner::Volume<M>) -> Option<Self> {
+        Some(Self {
+            session: volume.owner.filter(|_| !volume.id.is_staging())?,
+            volume: volume.id,
+            write_epoch: volume.current_write_epoch(),
+        })
+    }
+}

@@ -22,6 +22,7 @@ use super::schema::{
     STAGING_CREATIONS, Sequence, TEMPLATE_MATRIX, VOLUME_CREATIONS, VOLUME_HEADS, issue_generation,
 };
 use super::shard_positions::{ShardPositions, record_positions};
+use super::unsettled_epochs::add_unsettled_epoch;
 use super::volume_store::{
     VolumeFence, load_volume, modify_volume, resolve_matrix, retain_matrix, seal_volume,
     store_volume,
@@ -134,6 +135,7 @@ impl Command for CreateVolume {
         let mut volume = Volume::new(id, retain_matrix(transaction, &matrix)?, slots);
         volume.owner = Some(session);
         store_volume(transaction, &volume, &BTreeSet::new())?;
+        add_unsettled_epoch(transaction, &volume)?;
         VOLUME_CREATIONS.put(transaction, request, &id)?;
         if id.is_staging() {
             STAGING_CREATIONS.put(transaction, id, &request)?;
@@ -169,7 +171,7 @@ impl Command for ReopenVolume {
             };
             start_write_epoch(volume, write_epoch);
             volume.owner = Some(self.session);
-            Ok(())
+            add_unsettled_epoch(transaction, volume)
         })
     }
 }

@@ -367,7 +367,7 @@ impl Opener {
         let node_filter = self.build_node_filter();
         let is_usable = |node: &Node| node_filter(node) && !excluded_sites.contains(&node.site);
         if request.class.is_archive()
-            && let Some(volume) = self.choose_sealed_volume(view, &is_usable, preference)
+            && let Some(volume) = self.choose_sealed_volume(view, is_usable, preference)
         {
             return Ok(Candidate {
                 existing: Some((volume.id, volume.epoch)),

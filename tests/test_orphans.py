@@ -1,15 +1,12 @@
-"""Open bugs that waste memory or disk space. Each test states the correct behaviour."""
+"""The stripes that a killed gateway leaves in volumes which it has already sealed."""
 
 from contextlib import closing
 
 import pytest
 
 from support.cluster import wait_until
-from support.known_issues import check_behavior, known_issue
 from support.raw_http import SignedRequest, read_counter
 from support.s3 import MIB, generate_bytes
-
-pytestmark = known_issue
 
 STRIPE_SIZE = 2 * MIB
 
@@ -37,10 +34,7 @@ def test_every_stripe_of_a_killed_gateway_is_marked(cluster, object_url):
                 lambda count=count: read_counter(cluster, "written_bytes") >= count * STRIPE_SIZE,
                 f"{count} stripes are stored",
             )
-        volume_count = len(list_unmarked_volumes())
-        assert volume_count > 1
+        assert len(list_unmarked_volumes()) > 1
         cluster.run_dev_command("kill", "gateway-0")
     cluster.run_dev_command("start", "gateway-0")
-    wait_until(lambda: len(list_unmarked_volumes()) < volume_count, "the search has marked stripes")
-    volume_ids = list_unmarked_volumes()
-    check_behavior(not volume_ids, f"the volumes {volume_ids} have no mark")
+    wait_until(lambda: not list_unmarked_volumes(), "every volume has a mark")
