@@ -5,4 +5,4 @@ A cold start then took its disk for a wiped one, which can leave too few voters 
 
 The replica now also keeps every ID that the memberships in its log list. That costs one summary of the log per restart, from the 33rd on.
 
-`voter_in_a_crash_loop_keeps_its_committed_id` shows it.
+`voter_in_a_crash_loop_keeps_its_committed_id` shows it, and was seen to fail without the fix.

@@ -4,4 +4,4 @@ Found by code review. The station proxy timed out only until the upstream's head
 
 The body now fails after 110 s without data, which closes the client's connection before the end of the response. Time that the client spends reading does not count.
 
-`stalled_upstream_body_fails_and_frees_its_permit` shows it.
+`stalled_upstream_body_fails_and_frees_its_permit` shows it, and was seen to fail without the timeout.

@@ -12,7 +12,7 @@ use crate::search::{ChannelMatch, MAX_SPAN_COUNT};
 use crate::sections::{ChannelSource, LoadedSections};
 use crate::{QueryPermit, Search, WaveformError, Waveforms};
 
-const MAX_SELECTED_BYTES: u64 = 10 << 30;
+pub(crate) const MAX_SELECTED_BYTES: u64 = 10 << 30;
 const MAX_BLOCK_COUNT: u64 = 1_000_000;
 /// Consecutive samples of a continuous segment are at most this many periods apart.
 const MAX_SAMPLE_DISTANCE: f64 = 1.5;

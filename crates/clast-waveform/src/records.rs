@@ -13,7 +13,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::batch::{BlockRead, MAX_BATCH_BYTES, RangeRead, list_batches};
 use crate::merge::{BlockRecords, Merger, RecordRun, SelectedRecord};
-use crate::plan::{ChannelPlan, LeapSecond, PlannedBlock, PlannedFiles};
+use crate::plan::{ChannelPlan, LeapSecond, MAX_SELECTED_BYTES, PlannedBlock, PlannedFiles};
 use crate::planned_file::PlannedFile;
 use crate::read_queue::ReadMode;
 use crate::{QueryPermit, RecordOptions, Search, WaveformError, Waveforms};
@@ -58,7 +58,7 @@ impl Waveforms {
                 stream_records(vec![plan.clone()]).try_next().await?;
             }
         }
-        Ok(stream_records(plans))
+        Ok(limit_length(stream_records(plans), MAX_SELECTED_BYTES))
     }
 
     fn stream_records(
@@ -102,6 +102,18 @@ impl Waveforms {
         });
         records.boxed()
     }
+}
+
+/// Makes `records` fail beyond `max_length` bytes. A plan knows only their stored length, which
+/// trimming to many windows and conversion can multiply.
+fn limit_length(records: RecordStream, max_length: u64) -> RecordStream {
+    let mut length = 0;
+    let limited = records.map(move |run| {
+        let run = run?;
+        length += run.bytes.len() as u64;
+        WaveformError::check_limit(length, max_length, "bytes").map(|()| run)
+    });
+    limited.boxed()
 }
 
 /// Returns the memory of a plan, of its batches in progress and of the one that is being sent.
