@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout};
 use super::memory::MemoryAccount;
 use super::spool::{Spool, SpoolFile};
 use super::stripe::{StripeBuffer, StripeData};
-use super::{IndexTooLarge, WriteError};
+use super::{IndexError, IndexTooLarge, WriteError};
 
 /// The largest body of one request, as in S3.
 pub const MAX_CONTENT_SIZE: u64 = 5 << 30;
@@ -184,6 +184,15 @@ pub enum ReceiveError<E> {
     /// The cluster did not accept a stripe.
     #[error(transparent)]
     Write(#[from] WriteError),
+}
+
+impl<E> From<IndexError> for ReceiveError<E> {
+    fn from(error: IndexError) -> Self {
+        match error {
+            IndexError::TooLarge(error) => error.into(),
+            IndexError::Overloaded => WriteError::Overloaded.into(),
+        }
+    }
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@ use clast_protocol::IoClass;
 use clast_protocol::record::ChunkKind;
 
 use crate::pending::PendingChunk;
-use crate::write::{ReceiveError, WriteError, Writer};
+use crate::write::{WriteError, Writer};
 
 /// A committed index. It is empty for content that needs none.
 #[derive(Debug, Default)]
@@ -36,15 +36,6 @@ pub enum IndexError {
     TooLarge(IndexTooLarge),
     /// The indices of other requests hold the memory.
     Overloaded,
-}
-
-impl<E> From<IndexError> for ReceiveError<E> {
-    fn from(error: IndexError) -> Self {
-        match error {
-            IndexError::TooLarge(error) => error.into(),
-            IndexError::Overloaded => WriteError::Overloaded.into(),
-        }
-    }
 }
 
 /// Builds the index of one upload. Both methods run on a blocking thread.
