@@ -183,6 +183,10 @@ impl HolderCheck for HistoryChecker {
         survey.add_nodes(&self.cluster, &nodes, Some(volumes)).await;
         let mut silent_holders = holders.to_vec();
         silent_holders.retain(|holder| !survey.nodes.contains(holder));
+        #[cfg(feature = "fault-injection")]
+        if reopened.is_none() {
+            clast_objects::faults::wait_while_set("pause_volume_creation").await;
+        }
         if silent_holders.is_empty() {
             return self.check_survey(&survey, |id| Some(id) == reopened).await;
         }

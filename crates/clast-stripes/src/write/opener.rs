@@ -186,7 +186,7 @@ impl Opener {
     pub(super) async fn open_volume(&self, request: &OpenRequest) -> Result<Appender, OpenError> {
         self.seal_orphaned_volumes(request.class);
         let result = self.acquire_volume(request).await;
-        let (view, volume) = result.inspect_err(|error| {
+        let volume = result.inspect_err(|error| {
             // The next attempt probes the suspects again, so writes resume as soon as they can.
             if !matches!(error, OpenError::Deferred) {
                 self.suspects.clear();
@@ -197,7 +197,10 @@ impl Opener {
             }
         })?;
         let (id, write_epoch) = (volume.id, volume.current_write_epoch());
-        let tag_key = self.fetch_tag_key(id).await?;
+        // The local view may lack a rotation of the tag key, or a holder's new address. Only a later
+        // registration seals the volume.
+        let view = self.cluster.refresh_view().await?;
+        let tag_key = self.get_tag_key(&view, id)?;
         self.owned_volumes.lock().insert(id);
         *self.startup.lock() = None;
         let cluster = Arc::clone(&self.cluster);
@@ -218,9 +221,12 @@ impl Opener {
         })?)
     }
 
-    /// Returns the ID and tag key of `volume`. The local view may lack a recent rotation.
-    async fn fetch_tag_key(&self, volume: VolumeId) -> Result<(u32, Arc<TagKey>), OpenError> {
-        let view = self.cluster.refresh_view().await?;
+    /// Returns the ID and tag key of `volume`.
+    fn get_tag_key(
+        &self,
+        view: &ClusterView,
+        volume: VolumeId,
+    ) -> Result<(u32, Arc<TagKey>), OpenError> {
         let key_id = view.security().get_tag_key_id(volume);
         let key = self.cluster.keys.get_tag_key(key_id);
         Ok((key_id, key.ok_or(OpenError::MissingTagKey(key_id))?))
@@ -255,12 +261,8 @@ impl Opener {
         }
     }
 
-    /// Becomes the owner of a volume whose holders all answer, and returns it with the view from
-    /// which it was chosen.
-    async fn acquire_volume(
-        &self,
-        request: &OpenRequest,
-    ) -> Result<(Arc<ClusterView>, Volume), OpenError> {
+    /// Becomes the owner of a volume whose holders all answer.
+    async fn acquire_volume(&self, request: &OpenRequest) -> Result<Volume, OpenError> {
         let metadata = &self.cluster.metadata;
         self.history.confirm_history().await?;
         let matrix = self.get_template_matrix().await?;
@@ -315,14 +317,14 @@ impl Opener {
                 let volume = metadata
                     .create_volume(session, request.class, matrix, holders)
                     .await?;
-                return Ok((view, volume));
+                return Ok(volume);
             };
             match metadata.reopen_volume(session, id, epoch).await {
                 // Another gateway or a repair took the volume first.
                 Err(MetadataError::Rejected(Rejection::Conflict)) => {
                     self.cluster.refresh_view().await?;
                 }
-                result => return Ok((view, result?)),
+                result => return Ok(result?),
             }
         }
     }
