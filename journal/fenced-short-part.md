@@ -6,7 +6,7 @@ Found by an independent tester (a model). One holder of a staging volume was kil
 The failure sealed the volume, and the staging collector fenced it 3 s later. The catalog then refused the part, and nothing stored it again.
 
 A refused part is now written to an archive volume, which is never fenced, and submitted again. Its bytes come from the memory in which a request retains its stripes, or else from the
-staging volume. If other uploads have needed that memory and the volume is deleted too, the part still gets a 503. Pinning the memory was rejected: the part's time index needs memory from the
+staging volume. If other uploads have needed that memory and the volume is deleted too, the part still gets a 503, which a tester (a model) got with one concurrent PUT of 160 MiB. Pinning the memory was rejected: the part's time index needs memory from the
 same budget, so parts could wait for each other.
 
 `test_short_part_survives_a_holder_failure_before_its_trailer` in `tests/test_write_races.py` shows it. It was an expected failure before the fix.

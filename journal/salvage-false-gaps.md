@@ -5,7 +5,8 @@ in intact ranges. A first fix required a successful listing, which still gave ga
 
 A gap now needs evidence. After a failed read, the client asks the admin resource `loss` about the block. It is lost only if the slots that may still have it do not span its symbol.
 A slot is ruled out if the volume table lists it as damaged, lost or down, or if its holder answers that it lacks the record. Silence and a refused connection rule out nothing.
-Without that evidence, the file fails and is not saved.
+Without that evidence, the file fails and is not saved. The first version of this check ignored the replacements of a chunk, so another tester (a model) got a false gap in the copy of a restored key.
+Now every address must be lost, and only a 503 `ServiceUnavailable` leads to the question.
 
 For a gap that the volume table does not show, each holder reads one record. A gateway of an earlier release lacks the resource, so a salvage through it fails at the first gap.
 

@@ -58,10 +58,22 @@ impl Objects {
         let Some((chunk, symbol)) = block else {
             return Ok(LossReport { is_lost: false });
         };
-        let is_lost = self
-            .are_symbols_lost(chunk, &[symbol], RefusingHolder::Unknown)
-            .await?;
-        Ok(LossReport { is_lost })
+        // A read also tries the addresses at which revisions have stored the chunk.
+        let lookup = self.cluster.metadata.find_replacement_chunks(chunk.hash);
+        let mut addresses = lookup.await?;
+        addresses
+            .retain(|address| *address != chunk.address && address.length == chunk.address.length);
+        addresses.push(chunk.address);
+        for address in addresses {
+            let (chunk, symbols) = (ChunkRef { address, ..chunk }, [symbol]);
+            if !self
+                .are_symbols_lost(chunk, &symbols, RefusingHolder::Unknown)
+                .await?
+            {
+                return Ok(LossReport { is_lost: false });
+            }
+        }
+        Ok(LossReport { is_lost: true })
     }
 
     /// Returns whether so many slots are known to lack `chunk` that the others cannot decode it.

@@ -74,17 +74,19 @@ impl<'a> Salvager<'a> {
         let read_with_client =
             async |client: &Client| client.get_range(bucket, key, block.clone()).await;
         let mut result = read_with_client(self.probe_client).await;
-        if result.as_ref().is_err_and(ClientError::is_retryable) {
+        let is_unavailable = |error: &ClientError| matches!(error, ClientError::Status { code, .. } if code == "ServiceUnavailable");
+        // Overload and connection failures get the usual retries.
+        if result
+            .as_ref()
+            .is_err_and(|error| error.is_retryable() && !is_unavailable(error))
+        {
+            result = read_with_client(self.client).await;
+        }
+        if result.as_ref().is_err_and(is_unavailable) {
             if self.is_lost(block.start).await? {
                 return Ok((block, None));
             }
-            // Overload and connection failures get the usual retries.
-            result = match result {
-                Err(ClientError::Status { code, .. }) if code == "ServiceUnavailable" => {
-                    read_with_client(self.probe_client).await
-                }
-                _ => read_with_client(self.client).await,
-            };
+            result = read_with_client(self.probe_client).await;
         }
         let bytes = result.with_context(|| {
             format!(
@@ -105,7 +107,9 @@ impl<'a> Salvager<'a> {
             .get_report::<LossReport>("loss", &parameters)
             .await;
         Ok(report
-            .context("the gateway cannot tell which bytes are lost")?
+            .context(
+                "the gateway cannot tell which bytes are lost; it needs a quorum and this release",
+            )?
             .is_lost)
     }
 }
