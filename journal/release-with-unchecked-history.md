@@ -9,7 +9,8 @@ without a tail than the tolerance, or by enough files to decode the tail. An unk
 tolerance have answered. A node that lacks a file of its slots counts as absent. A volume ID that the table lacks is now a proof too, because repairs
 can use up the generations that were the only one.
 
-The cost: a gateway that starts while 38 nodes, or most holders of a volume, are absent frees no chunks until they return or are being removed. Nothing can tell
+The cost: a gateway that starts while 38 nodes, or most holders of a volume, are absent frees no chunks until they return or are being removed. An independent tester (a model) found that nothing reported this, so
+status now has a notice. Nothing can tell
 destroyed nodes from absent ones, so `volume finalize` and `--ignore-absent-nodes` take the operator's word.
 
 That left two cases. If all holders of the newer volumes joined after the backup, no known node had a trace of them. And a volume that was created while they were absent

@@ -85,6 +85,7 @@ def test_nothing_is_freed_while_absent_nodes_may_have_newer_files(start_small_cl
         assert result.returncode != 0
         assert all(name in result.stderr for name in absent_nodes), result.stderr
         assert cluster.get_report("volume", "show", "1")["released"] == []
+        assert "unchecked_history" in str(cluster.get_report("status")["notices"])
         cluster.get_report("volume", "release-unreferenced", "1", "--ignore-absent-nodes")
 
         cluster.run_dev_command("start", *absent_nodes)

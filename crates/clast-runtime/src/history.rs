@@ -97,6 +97,17 @@ impl HistoryGuard {
         drop(self.0.subscribe().wait_for(predicate).await);
     }
 
+    /// Returns the status notice, while an inconclusive result keeps this gateway from freeing space.
+    pub fn format_inconclusive_history(&self) -> Option<String> {
+        let HistoryState::Inconclusive(reason) = &*self.0.borrow() else {
+            return None;
+        };
+        Some(format!(
+            "This gateway frees no space and expires no upload until it can rule out that the \
+             metadata is from a backup, and {reason}. Start or remove the absent nodes."
+        ))
+    }
+
     /// Returns the message for operators and clients, if the history is lost.
     pub fn format_lost_history(&self) -> Option<String> {
         let HistoryState::Lost(proof) = &*self.0.borrow() else {

@@ -40,6 +40,9 @@ const NOTICE_SOURCES: &[(&str, DescribeNotice)] = &[
     ("unreferenced_ranges", |_, view| {
         describe_marked_volumes(view)
     }),
+    ("unchecked_history", |status, _| {
+        status.history.format_inconclusive_history()
+    }),
 ];
 
 /// Advice for the operator that does not change the verdict.
