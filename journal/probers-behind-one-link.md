@@ -7,4 +7,4 @@ It needs a format, because all gateways must choose the same probers.
 
 The cost: with gateways in only two sites, the failure of one site's gateways delays the detection of nodes until their leases expire, as it always has with two gateways.
 
-The test is `the_gateways_of_one_site_are_no_majority`.
+The test is `the_gateways_of_one_site_are_no_majority`, which failed without the fix.

@@ -7,4 +7,4 @@ Repair had replaced their slots and retained their files. A node that is down ma
 Once every undecodable range of a volume is acknowledged, the files of its holders that are down no longer count as needed. A running node is still audited first. The cost: an operator who acknowledges a loss and then
 removes a holder that was only stopped gives up its fragments.
 
-The test is `destroyed_holders_can_be_removed_once_the_loss_is_acknowledged`.
+The test is `destroyed_holders_can_be_removed_once_the_loss_is_acknowledged`, which failed without the fix.

@@ -8,4 +8,4 @@ Found by the simulation, in 5 of 9,175 schedules with `LostGroups`.
   mark of the hole. Shared chunks no longer count as references of the part, as in the release itself. Only the simulation tests this.
 
 An earlier build once showed a repair of a staging volume that was always rejected for the site limit. That schedule no longer exists, and code review found one way to that state: a transfer
-that began while too few nodes had registered for a limit was resumed after the limit applied. Such transfers are now planned again. Test: `a_transfer_that_began_without_a_site_limit_is_not_resumed_beyond_it`.
+that began while too few nodes had registered for a limit was resumed after the limit applied. Such transfers are now planned again. Test: `a_transfer_that_began_without_a_site_limit_is_not_resumed_beyond_it`, which failed without the fix.

@@ -18,4 +18,4 @@ The cost: a volume that a growing pilot writes or repairs while nodes are down c
 reached the limit before format 17, or whose `cluster` group is then lost, has a strict one.
 
 The tests are in `clast-planner/src/site_limit.rs`. `an_established_cluster_never_exceeds_the_site_limit` and `a_growing_pilot_may_exceed_the_site_limit_until_it_has_slack` check the
-state machine. The first makes the placement that the former test expected to succeed.
+state machine. The first makes the placement that the former test expected to succeed, and failed with the former rule.

@@ -120,8 +120,8 @@ pub(super) fn plan_update(
     match verdict {
         Verdict::Healthy(usage) => {
             votes.remove(&observer.gateway);
-            update.liveness = (!node.is_up() && !has_majority(&votes, &probers.unimpaired))
-                .then_some(Liveness::Up);
+            update.liveness =
+                (!node.is_up() && !probers.has_unimpaired_majority(&votes)).then_some(Liveness::Up);
             update.usage = has_usage_changed(node, &usage).then_some(usage);
         }
         Verdict::Suspect(_) | Verdict::Stopping => {
@@ -137,7 +137,7 @@ pub(super) fn plan_update(
                 // A gateway that died with its site has no votes, so all others look impaired. They
                 // therefore declare the node down once, and a prober that reaches it reverts that.
                 _ => {
-                    has_majority(&votes, &probers.unimpaired)
+                    probers.has_unimpaired_majority(&votes)
                         || (is_new_vote && has_majority(&votes, &probers.all))
                 }
             };

@@ -23,6 +23,17 @@ pub(super) struct Probers {
     pub unimpaired: Gateways,
 }
 
+impl Probers {
+    /// Returns whether `votes` are a majority once the impaired gateways among them abstain. An
+    /// impaired gateway that reaches the node still counts against them.
+    pub fn has_unimpaired_majority(&self, votes: &BTreeSet<GatewayId>) -> bool {
+        let mut probers = self.all.clone();
+        probers
+            .retain(|gateway, _| self.unimpaired.contains_key(gateway) || !votes.contains(gateway));
+        has_majority(votes, &probers)
+    }
+}
+
 /// Returns whether most `probers` are among `votes`, and no single failed link explains that.
 pub(super) fn has_majority(votes: &BTreeSet<GatewayId>, probers: &Gateways) -> bool {
     let voters = (probers.iter()).filter(|(gateway, _)| votes.contains(gateway));
@@ -182,6 +193,25 @@ mod tests {
                 assert!(has_majority(&probers.keys().copied().collect(), &probers));
             }
         }
+    }
+
+    #[test]
+    fn an_impaired_gateway_keeps_up_the_nodes_that_it_reaches() {
+        let gateways = Gateways::from([0, 1].map(|id| (GatewayId(id.into()), SiteId(id))));
+        let mut topology = build_topology();
+        for mut node in Vec::from_iter(topology.nodes().cloned()) {
+            node.suspected_by.insert(GatewayId((node.id.0 < 10).into()));
+            topology.insert_node(node);
+        }
+        let node = topology.get_node(NodeId(0)).unwrap();
+        let probers = Connectivity::new(&topology, &gateways).select_probers(node, &gateways);
+        assert_eq!(Vec::from_iter(probers.unimpaired.keys()), [&GatewayId(1)]);
+        let observer = Observer {
+            gateway: GatewayId(1),
+            is_isolated: false,
+        };
+        let verdict = Verdict::Suspect(Duration::ZERO);
+        assert!(plan_update(node, &probers, observer, verdict, Timestamp(1)).is_none());
     }
 
     #[test]
