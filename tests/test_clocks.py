@@ -1,42 +1,26 @@
 """Gateways with a wrong clock."""
 
-import subprocess
 import time
 
-from support.cluster import Cluster, start_cluster, wait_until
+from support.clocks import restart_with_clock_offset
+from support.cluster import start_cluster, wait_until
 from support.disk_faults import inject_fault, install_shim
 from support.processes import read_log
 from support.s3 import generate_bytes
 
-SLOW_CLOCK_SOURCE = """
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-
-int clock_gettime(clockid_t clock, struct timespec *time) {
-    int result = syscall(SYS_clock_gettime, clock, time);
-    if (result == 0 && clock == CLOCK_REALTIME) time->tv_sec -= 3600;
-    return result;
-}
-"""
 # Each is assigned to one of the two gateways.
 VOLUME_COUNT = 24
 UPLOAD_EXPIRY_SECONDS = 10
 
 
 def test_gateway_with_a_slow_clock_blocks_no_repair(start_small_cluster, tmp_path):
-    library = tmp_path / "slow_clock.so"
-    command = ["cc", "-shared", "-fPIC", "-x", "c", "-o", library, "-"]
-    subprocess.run(command, input=SLOW_CLOCK_SOURCE, text=True, check=True)
     options = ["--catalog-shards=1", "--volume-size=1MiB", "--repair-delay=1s"]
     with start_small_cluster(*options) as cluster:
         client = cluster.create_client(0)
         client.create_bucket(Bucket="archive")
         for index in range(VOLUME_COUNT):
             client.put_object(Bucket="archive", Key=str(index), Body=generate_bytes(700_000, index))
-        cluster.run_dev_command("kill", "gateway-1")
-        slow_cluster = Cluster(cluster.binary, cluster.directory, {"LD_PRELOAD": str(library)})
-        slow_cluster.run_dev_command("start", "gateway-1")
+        restart_with_clock_offset(cluster, "gateway-1", -3600, tmp_path)
         node = max(cluster.get_report("status")["nodes"], key=lambda node: node["slot_count"])
         cluster.run_dev_command("destroy", node["name"])
         statuses = []

@@ -1,10 +1,14 @@
-"""The answer for a past time does not change when a pending write completes."""
+"""The answer for a past time does not change when a write completes later."""
+
+import json
 
 import pytest
 from botocore.exceptions import ClientError
 from obspy import UTCDateTime
 
+from support.clocks import restart_with_clock_offset
 from support.cluster import wait_until
+from support.raw_http import SignedRequest, hash_sha256
 from support.s3 import NO_RETRIES
 from support.waveforms import Archive, generate_samples
 
@@ -39,3 +43,44 @@ def test_time_after_a_pending_change_is_refused(start_small_cluster):
                 "a gateway has published the change",
             )
             assert archive.fetch_records(asof=cited_time) == expected
+
+
+def test_gateway_with_a_slow_clock_changes_no_past_answer(start_small_cluster, tmp_path):
+    with start_small_cluster(node_count=9) as cluster:
+        cluster.wait_for_latest_format()
+        archive = Archive(cluster, "XX", "archive")
+        old, new, late = (archive.pack_records(0, generate_samples(100, i))[0] for i in range(3))
+        # Uploads and commands go to the first gateway, and queries to the second.
+        restart_with_clock_offset(cluster, "gateway-0", -600, tmp_path)
+        archive.store_file("old", [old])
+        cluster.create_client(1).put_object(Bucket=archive.bucket, Key="new", Body=new)
+
+        def send_command(resource: str, **fields) -> None:
+            body = json.dumps({"bucket": archive.bucket, **fields}).encode()
+            headers = {"x-amz-content-sha256": hash_sha256(body)}
+            url = f"{cluster.endpoint}/clast-admin/v1/{resource}"
+            response = SignedRequest(cluster, "POST", url, headers).send(body)
+            assert response.status == 200, response.data
+
+        send_command("supersession", old_key="old", new_key="new")
+        past_time = UTCDateTime() - 300
+        assert archive.fetch_records(asof=past_time) == old
+
+        cited_time = UTCDateTime()
+        assert archive.fetch_records(asof=cited_time) == new
+        archive.store_file("late", [late])
+        send_command("waveforms/exclusion", key="new", excluded=True)
+        assert archive.fetch_records() == late
+        assert archive.fetch_records(asof=cited_time) == new
+
+
+def test_answer_for_a_past_time_has_the_marks_of_that_time(archive):
+    [record] = archive.pack_records(0, generate_samples(100))
+    archive.store_file("day", [record])
+    answers = []
+    for mark, expected in [("off", record), ("off", b""), ("on", b""), ("off", record)]:
+        answers.append((time := UTCDateTime(), expected))
+        assert archive.fetch_records(asof=time) == expected
+        archive.cluster.get_report("bucket", "waveforms", archive.bucket, mark)
+    for time, expected in answers:
+        assert archive.fetch_records(asof=time) == expected

@@ -1,6 +1,6 @@
 //! Errors of the state machines and their client.
 
-use clast_planner::VolumeId;
+use clast_planner::{Timestamp, VolumeId};
 use clast_raft::{RaftError, StoreError};
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +84,9 @@ pub enum Rejection {
     /// A search could omit this file. The client reports it as unavailable.
     #[error("the time index of key {:?} of bucket {:?} was lost, and is not rebuilt yet; if the file is unreadable, upload it again, exclude it or acknowledge its loss", .0.key, .0.bucket)]
     UnindexedKey(FileName),
+    /// A query has made the times up to this one final, so the change needs a later time.
+    #[error("the time of the change is already final")]
+    FinalTime(Timestamp),
     /// The multipart upload is unknown or closed.
     #[error("the multipart upload does not exist or is closed")]
     NoSuchUpload,

@@ -9,6 +9,7 @@ mod catalog;
 mod client;
 mod cluster;
 mod error;
+mod final_time;
 mod gateway_conditions;
 mod recovery;
 mod request;

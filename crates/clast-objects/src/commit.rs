@@ -10,7 +10,7 @@ use clast_codec::{Hash, hash_file};
 use clast_common::task::start_detached_task;
 use clast_metadata::{
     ChunkRef, CompletedParts, KeyState, MAX_CHUNK_COUNT, Manifest, ManifestInsert, MetadataError,
-    ObjectAttributes, Reservation, StripeList, UniqueId,
+    ObjectAttributes, Rejection, Reservation, StripeList, UniqueId,
 };
 use clast_planner::Timestamp;
 use clast_stripes::pending::PendingChunk;
@@ -18,7 +18,9 @@ use clast_stripes::write::{Content, StoredIndex};
 
 use crate::convergence::StripeCopies;
 use crate::indexer::Indexer;
-use crate::proposal::{MAX_ATTEMPT_COUNT, Proposal, describe_exhausted_attempts};
+use crate::proposal::{
+    MAX_ATTEMPT_COUNT, Proposal, compute_retry_time, describe_exhausted_attempts,
+};
 use crate::redundancy::Evidence;
 use crate::restoration::RepeatedWrite;
 use crate::{ObjectError, Objects, mac, validate_key};
@@ -146,7 +148,7 @@ impl Objects {
         let (metadata, name) = (&self.cluster.metadata, proposal.manifest.get_name());
         let shard = metadata.compute_shard(&name.bucket, &name.key);
         let recovery_epoch = &self.recovery_epochs[shard as usize];
-        for _ in 0..MAX_ATTEMPT_COUNT {
+        for attempt_index in 0..MAX_ATTEMPT_COUNT {
             proposal.manifest.recovery_epoch = recovery_epoch.load(Ordering::Relaxed);
             let insert = self.build_insert(proposal);
             let (owned_chunks, write_id) = (insert.owned_chunks.clone(), insert.manifest.write_id);
@@ -159,6 +161,10 @@ impl Objects {
             };
             if is_refused {
                 proposal.owned_chunks = self.track_chunks(&owned_chunks);
+            }
+            if let Err(MetadataError::Rejected(Rejection::FinalTime(time))) = result {
+                proposal.manifest.created_at = compute_retry_time(time, attempt_index);
+                continue;
             }
             let superseded = match result? {
                 Reservation::Decided(state) => return self.authenticate_state(&name, *state),

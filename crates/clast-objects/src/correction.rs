@@ -9,7 +9,7 @@ use std::time::Duration;
 use clast_common::retry::sleep_with_jitter;
 use clast_metadata::{
     ClusterWatcher, Correction, CorrectionAction, Exclusion, FileName, KeyState, MAX_PAGE_LENGTH,
-    Manifest, ManifestInsert, MetadataClient,
+    Manifest, ManifestInsert, MetadataClient, MetadataError, Rejection,
 };
 use clast_planner::Timestamp;
 use clast_rpc::FormatVersion;
@@ -18,7 +18,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::proposal::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
+use crate::proposal::{MAX_ATTEMPT_COUNT, compute_retry_time, describe_exhausted_attempts};
 use crate::{ObjectError, Objects};
 
 const MAX_REASON_LENGTH: usize = 1000;
@@ -129,32 +129,63 @@ impl Objects {
         let mut state = self.load_state(name).await?;
         for _ in 0..MAX_ATTEMPT_COUNT {
             state = self.publish_state(state).await?;
-            let exclusion = self.build_exclusion(&state, &action, access_key)?;
-            state = self.reserve_exclusion(state, &exclusion).await?;
-            if state.exclusion == exclusion {
-                log_correction(name, &action, access_key);
+            let is_reserved;
+            (state, is_reserved) = self
+                .reserve_correction(state, &action, access_key, Timestamp::now())
+                .await?;
+            if is_reserved {
                 return Ok(self.publish_state(state).await?);
             }
         }
         Err(describe_exhausted_attempts().into())
     }
 
+    /// Reserves `action` for the published `state`, at `time` unless that is final. Returns the key's
+    /// state, and false if `state` was outdated.
+    async fn reserve_correction(
+        &self,
+        state: KeyState,
+        action: &CorrectionAction,
+        access_key: &str,
+        mut time: Timestamp,
+    ) -> Result<(KeyState, bool), CorrectionError> {
+        let name = state.manifest.get_name();
+        for attempt_index in 0..MAX_ATTEMPT_COUNT {
+            let exclusion = self.build_exclusion(&state, action, access_key, time)?;
+            match self.reserve_exclusion(state.clone(), &exclusion).await {
+                Err(MetadataError::Rejected(Rejection::FinalTime(final_time))) => {
+                    time = compute_retry_time(final_time, attempt_index);
+                }
+                result => {
+                    let state =
+                        self.authenticate_state(&name, result.map_err(ObjectError::from)?)?;
+                    let is_reserved = state.exclusion == exclusion;
+                    if is_reserved {
+                        log_correction(&name, action, access_key);
+                    }
+                    return Ok((state, is_reserved));
+                }
+            }
+        }
+        Err(describe_exhausted_attempts().into())
+    }
+
     /// Reserves `exclusion` as the successor of the published `state`. Returns the key's state, which
-    /// has another exclusion if `state` was outdated.
+    /// is not authenticated yet, and has another exclusion if `state` was outdated.
     async fn reserve_exclusion(
         &self,
         state: KeyState,
         exclusion: &Exclusion,
-    ) -> Result<KeyState, ObjectError> {
-        let (name, expected) = (state.manifest.get_name(), state.get_version());
+    ) -> Result<KeyState, MetadataError> {
+        let expected = state.get_version();
         let insert = ManifestInsert {
             manifest: state.manifest,
             owned_chunks: [].into(),
             secondary_rows: Vec::new(),
         };
-        let reservation =
-            (self.cluster.metadata).reserve_change(expected, insert, exclusion.clone());
-        self.authenticate_state(&name, reservation.await?)
+        (self.cluster.metadata)
+            .reserve_change(expected, insert, exclusion.clone())
+            .await
     }
 
     fn build_exclusion(
@@ -162,9 +193,10 @@ impl Objects {
         state: &KeyState,
         action: &CorrectionAction,
         access_key: &str,
+        time: Timestamp,
     ) -> Result<Exclusion, CorrectionError> {
         let correction = Correction {
-            time: Timestamp::now(),
+            time,
             access_key: access_key.to_owned(),
             action: action.clone(),
         };
@@ -235,11 +267,22 @@ impl Objects {
                 self.publish_state(new).await?;
                 return Ok(());
             }
-            let exclusion = self.build_exclusion(&old, &action, access_key)?;
+            // Another gateway's clock has dated the successor, and every past time must have one file.
+            let correction_times = new
+                .exclusion
+                .history
+                .iter()
+                .map(|correction| correction.time);
+            let min_time = correction_times.fold(new.manifest.created_at, Timestamp::max);
+            let metadata = &self.cluster.metadata;
+            let check = metadata.check_supersession_time(&old_name, Timestamp::now());
+            check.await.map_err(ObjectError::from)?;
             if self.raise_revision(new).await? {
-                let state = self.reserve_exclusion(old, &exclusion).await?;
-                if state.exclusion == exclusion {
-                    log_correction(&old_name, &action, access_key);
+                let time = Timestamp::now().max(min_time);
+                if let (state, true) = self
+                    .reserve_correction(old, &action, access_key, time)
+                    .await?
+                {
                     self.publish_state(state).await?;
                     return Ok(());
                 }
@@ -296,7 +339,9 @@ impl Objects {
         let mut state = self.publish_version(state).await?;
         if state.get_version() == version && !state.copy_chunks.is_empty() {
             exclusion.revision = state.compute_next_revision(exclusion.revision);
-            let reserved = self.reserve_exclusion(state, &exclusion).await?;
+            let name = state.manifest.get_name();
+            let reserved =
+                self.authenticate_state(&name, self.reserve_exclusion(state, &exclusion).await?)?;
             state = self.publish_version(reserved).await?;
         }
         Ok(state.get_version() != version

@@ -1,6 +1,7 @@
 //! A manifest that a request proposes to the catalog, and the limit on its attempts.
 
 use clast_metadata::{Manifest, SecondaryRow};
+use clast_planner::Timestamp;
 use clast_stripes::pending::PendingChunk;
 
 use crate::error::ObjectError;
@@ -12,6 +13,13 @@ pub(crate) fn describe_exhausted_attempts() -> ObjectError {
     ObjectError::Unavailable(format!(
         "holders failed or another request changed the key during each of {MAX_ATTEMPT_COUNT} attempts"
     ))
+}
+
+/// Returns the time for a change whose attempt `attempt_index` was not after `final_time`. It adds a
+/// second for each earlier attempt, so that a series of queries cannot starve a slow writer.
+pub(crate) fn compute_retry_time(final_time: Timestamp, attempt_index: usize) -> Timestamp {
+    let time = Timestamp::now().0.max(final_time.0.saturating_add(1));
+    Timestamp(time.saturating_add(1000 * attempt_index as u64))
 }
 
 /// A manifest that the catalog has not accepted yet.

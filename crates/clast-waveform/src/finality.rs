@@ -1,19 +1,42 @@
-//! Refuses a query of a past time whose answer a pending change would alter.
+//! Ensures that the answer for a past time never changes.
 //!
 //! An upload or correction gets its time before it is reserved, and becomes visible when it is
-//! published. An outage of writes can separate the two for any length of time.
+//! published. A query first has the groups refuse further reservations for its time, and then fails
+//! if an earlier one is not published yet.
+
+use std::time::Duration;
 
 use clast_metadata::{FileName, MAX_PAGE_LENGTH};
 use clast_objects::ObjectError;
 use clast_planner::Timestamp;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{sleep, timeout};
 
-use crate::Waveforms;
 use crate::attachment::find_index;
+use crate::{WaveformError, Waveforms};
 
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
+/// A query waits until its time is this old. That limits how often queries write to the groups.
+const MIN_FINAL_AGE: Duration = Duration::from_secs(1);
+const FINALIZATION_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Waveforms {
+    /// Ensures that no further upload, correction or mark takes effect at or before `time`. It must
+    /// precede every read for a query of that time.
+    pub async fn finalize_time(&self, time: Timestamp) -> Result<(), WaveformError> {
+        let metadata = &self.cluster.metadata;
+        if metadata.is_time_final(time).await? {
+            return Ok(());
+        }
+        sleep(MIN_FINAL_AGE.saturating_sub(Timestamp::now().saturating_duration_since(time))).await;
+        let lock = timeout(FINALIZATION_QUEUE_TIMEOUT, self.finalization_lock.lock());
+        let _guard = lock.await.map_err(|_| {
+            let message = "asof is not final, because the metadata groups accept no writes";
+            ObjectError::Unavailable(message.to_owned())
+        })?;
+        Ok(metadata.finalize_time(time).await?)
+    }
+
     /// Fails if a pending change in `buckets` takes effect at or before `time`. It must precede the
     /// search, which then sees every change that is published meanwhile.
     pub(crate) async fn check_finality(

@@ -9,7 +9,7 @@
 //! | `admission` | Limits the number and the memory of queries |
 //! | `marks` | Sets and reports where each bucket is served |
 //! | `search` | Finds the files that a query touches |
-//! | `finality` | Refuses a past time at which a change is still pending |
+//! | `finality` | Ensures that the answer for a past time never changes |
 //! | `sections` | Loads their manifests and the indices of their channels |
 //! | `read_queue` | Limits the disk requests of large queries |
 //! | `plan`, `batch`, `records`, `merge` | Choose the blocks, combine them into reads, and merge their records |
@@ -47,7 +47,7 @@ use clast_runtime::admission::Admission;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::peers::PeerHealth;
 use clast_stripes::read::Reader;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 
 pub use self::admission::QueryPermit;
 pub use self::attachment::{derive_rows, read_directory};
@@ -72,6 +72,8 @@ pub struct Waveforms {
     sections: sections::SectionLoader,
     read_queue: Arc<Admission>,
     read_ahead_permits: Arc<Semaphore>,
+    /// Lets concurrent queries share the commands that make their times final.
+    finalization_lock: Mutex<()>,
 }
 
 impl Waveforms {
@@ -88,6 +90,7 @@ impl Waveforms {
             sections: sections::SectionLoader::new(),
             read_queue: read_queue::create_read_queue(),
             read_ahead_permits: Arc::new(Semaphore::new(records::SHARED_BATCH_COUNT)),
+            finalization_lock: Mutex::default(),
             cluster,
             reader,
             objects,

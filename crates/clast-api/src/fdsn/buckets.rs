@@ -4,6 +4,7 @@ use std::pin::pin;
 
 use clast_gateway::{AccessKeyError, Gateway};
 use clast_metadata::{AccessKey, Bucket, Permission};
+use clast_planner::Timestamp;
 use clast_waveform::BUCKET_PATH_PREFIX;
 use futures::future::{Either, select};
 use http::StatusCode;
@@ -25,11 +26,17 @@ pub(super) async fn run_in_buckets<T, F: Future<Output = Result<T, FdsnError>>>(
     gateway: &Gateway,
     key: Option<&AccessKey>,
     requested_bucket: Option<&str>,
+    as_of: Option<Timestamp>,
     run_query: impl Fn(Vec<String>) -> F,
 ) -> Result<T, FdsnError> {
-    let confirmation = pin!(select_current_buckets(gateway, key, requested_bucket));
+    let confirmation = pin!(select_current_buckets(
+        gateway,
+        key,
+        requested_bucket,
+        as_of
+    ));
     let known_buckets = gateway.buckets().list_known_buckets();
-    let current = match select_buckets(gateway, known_buckets, key, requested_bucket).ok() {
+    let current = match select_buckets(gateway, known_buckets, key, requested_bucket, as_of).ok() {
         None => confirmation.await?,
         Some(assumed) => match select(confirmation, Box::pin(run_query(assumed.0.clone()))).await {
             Either::Left((current, query)) => match current? {
@@ -49,6 +56,7 @@ async fn select_current_buckets(
     gateway: &Gateway,
     key: Option<&AccessKey>,
     requested_bucket: Option<&str>,
+    as_of: Option<Timestamp>,
 ) -> Result<Selection, FdsnError> {
     let buckets = gateway
         .buckets()
@@ -71,15 +79,16 @@ async fn select_current_buckets(
         ),
         None => None,
     };
-    select_buckets(gateway, buckets, key.as_ref(), requested_bucket)
+    select_buckets(gateway, buckets, key.as_ref(), requested_bucket, as_of)
 }
 
-/// Returns `requested_bucket`, or else the marked `buckets`, as far as the caller may read them.
+/// Returns `requested_bucket`, or else the `buckets` that are marked at `as_of`, as far as the caller may read them.
 fn select_buckets(
     gateway: &Gateway,
     mut buckets: Vec<Bucket>,
     key: Option<&AccessKey>,
     requested_bucket: Option<&str>,
+    as_of: Option<Timestamp>,
 ) -> Result<Selection, FdsnError> {
     let describe_bucket = |bucket: Bucket| {
         let is_public = gateway.buckets().has_anonymous_grant(&bucket.name);
@@ -97,9 +106,9 @@ fn select_buckets(
     let has_undecided_mark = buckets
         .iter()
         .any(|bucket| bucket.waveform_mark.is_undecided());
-    buckets.retain(|bucket| bucket.waveform_mark.is_served());
-    if buckets.is_empty() && has_undecided_mark {
-        // A client would take "no data" for a fact about the archive.
+    buckets.retain(|bucket| bucket.is_served(as_of));
+    if (buckets.is_empty() || as_of.is_some()) && has_undecided_mark {
+        // A client would take "no data", or an answer for a past time, for a fact about the archive.
         return Err(FdsnError::from_unavailable(format!(
             "after a recovery, an administrator must mark the buckets again with \
              `clast bucket waveforms`; until then, use the base URL {BUCKET_PATH_PREFIX}BUCKET"

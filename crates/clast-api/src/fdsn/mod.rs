@@ -17,6 +17,7 @@ use clast_gateway::Gateway;
 use clast_metadata::AccessKey;
 use clast_planner::Timestamp;
 use clast_waveform::Search;
+use futures::FutureExt;
 use http::header::{CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderValue, StatusCode, Uri};
 use s3s::{Body, HttpRequest, HttpResponse};
@@ -168,6 +169,9 @@ impl FdsnServices {
             ],
         )?;
         let search = query.take_search(permit, operation == Operation::Records)?;
+        if let Some(time) = search.as_of {
+            self.gateway.waveforms().finalize_time(time).boxed().await?;
+        }
         let answer_query = |buckets| {
             let (search, query) = (
                 Search {
@@ -185,8 +189,14 @@ impl FdsnServices {
                 }
             }
         };
-        let response =
-            buckets::run_in_buckets(&self.gateway, key.as_ref(), bucket, answer_query).await?;
+        let response = buckets::run_in_buckets(
+            &self.gateway,
+            key.as_ref(),
+            bucket,
+            search.as_of,
+            answer_query,
+        )
+        .await?;
         response.ok_or_else(|| FdsnError::new(no_data_status, "no data matches the request"))
     }
 }

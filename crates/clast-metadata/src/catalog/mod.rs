@@ -53,6 +53,7 @@ use uploads::{AbortUpload, CompleteUpload, CreateUpload, GetUpload, ListParts, P
 use usage::{GatewayRates, ListUsage, SpaceSample, UsageBatch};
 use volume_files::ListVolumeFiles;
 
+use crate::final_time::{GetGroupTimes, RaiseFinalTime};
 use crate::recovery::{FinishRecovery, GetRecoveryEpoch};
 
 crate::request::define_machine! {
@@ -70,6 +71,7 @@ crate::request::define_machine! {
         QueueUnreferencedChunks,
         RemoveUnreferencedChunks,
         SetExclusion,
+        RaiseFinalTime,
         ReserveKey,
         ReserveChange,
         PublishKey,
@@ -104,6 +106,7 @@ crate::request::define_machine! {
         ListObjects,
         FindSecondaryRows,
         GetExclusion,
+        GetGroupTimes,
         ListCorrectedKeys,
         GetUpload,
         ListParts,

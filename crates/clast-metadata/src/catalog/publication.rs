@@ -30,6 +30,7 @@ use super::superseded::{find_refused, supersede_chunks};
 use super::unindexed::remove_unindexed_key;
 use super::uploads::complete_open_upload;
 use crate::error::Outcome;
+use crate::final_time::check_not_final;
 use crate::request::{Command, Query};
 use crate::versioned::Versioned;
 use crate::{
@@ -278,6 +279,9 @@ impl Command for ReserveKey {
         if manifest.recovery_epoch < recovery_epoch {
             return Ok(Reservation::StaleRecoveryEpoch(recovery_epoch));
         }
+        if !insert.secondary_rows.is_empty() {
+            check_not_final(transaction, manifest.created_at)?;
+        }
         let refused = find_refused(transaction, manifest)?;
         if !refused.is_empty() {
             return Ok(Reservation::SupersededChunks(refused));
@@ -334,6 +338,12 @@ impl Command for ReserveChange {
                 return Err(Rejection::Conflict.into());
             }
             check_not_pending(transaction, &name)?;
+            if self.exclusion.history.len() > state.exclusion.history.len()
+                && let Some(correction) = self.exclusion.history.last()
+                && correction.action.get_exclusion().is_some()
+            {
+                check_not_final(transaction, correction.time)?;
+            }
             let change = PendingChange {
                 manifest: self.insert.manifest,
                 secondary_rows: self.insert.secondary_rows,

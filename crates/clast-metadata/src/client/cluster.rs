@@ -243,10 +243,12 @@ impl<T: Transport> MetadataClient<T> {
 
     /// Sets [`Bucket::waveform_mark`] to `On` or `Off`, and returns it.
     pub async fn set_waveform_mark(&self, bucket: &str, is_served: bool) -> Result<WaveformMark> {
+        let has_history = self.require_format(FormatVersion::V17).is_ok();
         self.update_bucket(bucket, |Bucket { name, revision, .. }| SetWaveformMark {
             name,
             revision,
             is_served,
+            time: has_history.then(Timestamp::now),
         })
         .await
     }

@@ -111,6 +111,7 @@ impl Command for CreateBucket {
             public_from: None,
             revision: 1,
             waveform_mark: choose_initial_mark(transaction)?,
+            mark_change_times: Vec::new(),
         };
         store_bucket(transaction, &bucket)?;
         Ok(bucket)

@@ -75,6 +75,7 @@ use withdrawals::{
     AcknowledgeWithdrawals, GetWithdrawal, GetWithdrawalAcknowledgements, RecordWithdrawal,
 };
 
+use crate::final_time::{GetGroupTimes, RaiseFinalTime};
 use crate::recovery::{FinishRecovery, GetRecoveryEpoch};
 
 crate::request::define_machine! {
@@ -126,6 +127,7 @@ crate::request::define_machine! {
         CreateBucket,
         SetAnonymousRead,
         SetWaveformMark,
+        RaiseFinalTime,
         CreateAccessKey,
         UpdateAccessKeys,
         RevokeAccessKey,
@@ -146,6 +148,7 @@ crate::request::define_machine! {
         GetVolume,
         ListUnsettledEpochs,
         GetBucket,
+        GetGroupTimes,
         ListOwnSlots,
         ListOwnDisks,
         ListChanges,

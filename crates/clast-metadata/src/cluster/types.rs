@@ -237,6 +237,9 @@ pub struct Bucket {
     /// Whether the bucket is served at `/fdsnws/`.
     #[serde(default, skip_serializing_if = "WaveformMark::is_unreviewed")]
     pub waveform_mark: WaveformMark,
+    /// The ascending times at which the bucket began or ceased to be served there, since format 17.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub mark_change_times: Vec<Timestamp>,
 }
 
 /// A level of access to a bucket. A higher level includes the lower.

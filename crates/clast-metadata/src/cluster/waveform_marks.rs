@@ -1,13 +1,16 @@
 //! Which buckets the FDSN services search when a request names no bucket.
 
 use clast_codec::Profile;
+use clast_planner::Timestamp;
 use clast_raft::{ReadView, Transaction};
 use clast_rpc::FormatVersion;
 use serde::{Deserialize, Serialize};
 
 use super::access::{store_bucket, update_bucket, was_recovered};
 use super::schema::BUCKETS;
+use crate::Bucket;
 use crate::error::Outcome;
+use crate::final_time::load_final_time;
 use crate::recovery::RECOVERY_EPOCH;
 use crate::request::Command;
 
@@ -41,6 +44,18 @@ impl WaveformMark {
 
     pub(super) fn is_unreviewed(&self) -> bool {
         *self == Self::Unreviewed
+    }
+}
+
+impl Bucket {
+    /// Returns whether the bucket is served at `/fdsnws/`, in the present or `as_of` a past time.
+    pub fn is_served(&self, as_of: Option<Timestamp>) -> bool {
+        let times = self.mark_change_times.iter();
+        let later_count = times
+            .filter(|&&time| as_of.is_some_and(|as_of| time > as_of))
+            .count();
+        !self.waveform_mark.is_undecided()
+            && self.waveform_mark.is_served() == (later_count % 2 == 0)
     }
 }
 
@@ -78,13 +93,15 @@ pub(crate) struct SetWaveformMark {
     pub name: String,
     pub revision: u64,
     pub is_served: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time: Option<Timestamp>,
 }
 
 impl Command for SetWaveformMark {
     type Response = WaveformMark;
 
     fn get_required_format(&self) -> FormatVersion {
-        FormatVersion::V2
+        self.time.map_or(FormatVersion::V2, |_| FormatVersion::V17)
     }
 
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<WaveformMark> {
@@ -93,7 +110,21 @@ impl Command for SetWaveformMark {
         } else {
             WaveformMark::Off
         };
+        let min_time =
+            load_final_time(transaction)?.map(|time| Timestamp(time.0.saturating_add(1)));
         update_bucket(transaction, &self.name, self.revision, |bucket| {
+            let is_change = match bucket.waveform_mark {
+                // Nothing is known of its past, so the decision applies to that too.
+                WaveformMark::Unknown => false,
+                WaveformMark::Off => self.is_served,
+                _ => !self.is_served,
+            };
+            if is_change && self.time.is_some() {
+                let previous_time = bucket.mark_change_times.last().copied();
+                bucket
+                    .mark_change_times
+                    .extend(self.time.max(min_time).max(previous_time));
+            }
             bucket.waveform_mark = mark;
         })?;
         Ok(mark)

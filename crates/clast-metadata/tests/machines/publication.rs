@@ -3,6 +3,7 @@
 mod backfill;
 mod confirmations;
 mod fenced_ranges;
+mod final_time;
 mod positions;
 mod restored_keys;
 

@@ -1,0 +1,89 @@
+//! Makes past times final, and compares the local clock with those of the leaders.
+
+use std::time::Duration;
+
+use clast_planner::Timestamp;
+use clast_rpc::FormatVersion;
+use futures::future::try_join_all;
+
+use super::{MetadataClient, Result, Transport};
+use crate::catalog::corrections::RECENT_SUPERSESSION_AGE;
+use crate::final_time::{GetGroupTimes, GroupTimes, RaiseFinalTime};
+use crate::{FileName, MetadataError};
+
+const MAX_CLOCK_SKEW: Duration = RECENT_SUPERSESSION_AGE.checked_div(2).unwrap();
+/// The final time stays this far behind the clocks, so that few changes in flight need another time.
+const FINAL_TIME_LAG_MILLISECONDS: u64 = 500;
+
+impl<T: Transport> MetadataClient<T> {
+    /// Returns whether `time` is final in every group, or their format has no final times yet.
+    pub async fn is_time_final(&self, time: Timestamp) -> Result<bool> {
+        Ok(self.list_open_groups(time).await?.is_empty())
+    }
+
+    /// Makes `time` final in every group, with the later times that have certainly passed.
+    pub async fn finalize_time(&self, time: Timestamp) -> Result<()> {
+        let raise_time = |(shard, leader_time): (Option<u32>, Timestamp)| async move {
+            // All later changes would get a time in the future.
+            check_clock_skew(time, leader_time)?;
+            let now = Timestamp::now().min(leader_time);
+            let time = time.max(Timestamp(now.0.saturating_sub(FINAL_TIME_LAG_MILLISECONDS)));
+            match shard {
+                Some(shard) => self.propose_to_shard(shard, RaiseFinalTime { time }).await,
+                None => self.propose_to_cluster(RaiseFinalTime { time }).await,
+            }
+        };
+        let groups = self.list_open_groups(time).await?;
+        try_join_all(groups.into_iter().map(raise_time))
+            .await
+            .map(drop)
+    }
+
+    /// Returns the shards, and `None` for `cluster`, in which `time` is not final, with the times of
+    /// their leaders.
+    async fn list_open_groups(&self, time: Timestamp) -> Result<Vec<(Option<u32>, Timestamp)>> {
+        if self.transport.get_active_format() < FormatVersion::V17 {
+            return Ok(Vec::new());
+        }
+        let query_group = |shard| async move {
+            let GroupTimes {
+                final_time,
+                leader_time,
+            } = match shard {
+                Some(shard) => self.query_shard(shard, GetGroupTimes {}).await?,
+                None => self.query_cluster(GetGroupTimes {}).await?,
+            };
+            Result::<_>::Ok((final_time < Some(time)).then_some((shard, leader_time)))
+        };
+        let shards = (0..self.transport.get_catalog_shard_count()).map(Some);
+        let groups = try_join_all(shards.chain([None]).map(query_group)).await?;
+        Ok(groups.into_iter().flatten().collect())
+    }
+
+    /// Fails if the shard of the key `name` could take a supersession at `time` for an old one, which
+    /// overlapping searches would not notice.
+    pub async fn check_supersession_time(&self, name: &FileName, time: Timestamp) -> Result<()> {
+        if self.transport.get_active_format() < FormatVersion::V17 {
+            return Ok(());
+        }
+        let shard = self.compute_shard(&name.bucket, &name.key);
+        check_clock_skew(
+            self.query_shard(shard, GetGroupTimes {}).await?.leader_time,
+            time,
+        )
+    }
+}
+
+/// Fails if `later` exceeds `earlier` by more than [`MAX_CLOCK_SKEW`].
+fn check_clock_skew(later: Timestamp, earlier: Timestamp) -> Result<()> {
+    let skew = later.saturating_duration_since(earlier);
+    if skew <= MAX_CLOCK_SKEW {
+        return Ok(());
+    }
+    Err(MetadataError::Unavailable(format!(
+        "the clocks of this gateway and a metadata leader differ by {} s, but at most {} s are \
+         allowed; synchronize them",
+        skew.as_secs(),
+        MAX_CLOCK_SKEW.as_secs()
+    )))
+}
