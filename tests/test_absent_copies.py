@@ -23,16 +23,22 @@ def test_revision_releases_no_chunk_of_an_absent_copy(start_small_cluster):
         cluster.get_report("cluster", "set", "--rebalance", "off")
         client, data = cluster.create_client(0), generate_bytes(50_000)
         client.create_bucket(Bucket="archive")
-        with collect_new_records(cluster) as records:
+
+        def store_files() -> None:
             client.put_object(Bucket="archive", Key="source", Body=data)
-        [shared_record] = [record for record in records if record.kind == FILE_DATA]
+            client.put_object(Bucket="archive", Key="unshared", Body=data[::-1])
+
+        with collect_new_records(cluster) as records:
+            store_files()
+        data_records = [record for record in records if record.kind == FILE_DATA]
+        [data_volume] = {record.volume for record in data_records}
         # Each gateway writes manifest copies to a volume of its own.
         with collect_new_records(cluster) as records:
             cluster.create_client(1).copy_object(
                 Bucket="archive", Key="copy", CopySource="archive/source"
             )
         [copy_record] = records
-        assert copy_record.volume != shared_record.volume
+        assert copy_record.volume != data_volume
         slots = cluster.get_report("volume", "show", str(copy_record.volume))["slots"]
         absent_nodes = [slots[index]["node"] for index in [0, 3, 6]]
 
@@ -43,14 +49,18 @@ def test_revision_releases_no_chunk_of_an_absent_copy(start_small_cluster):
         nodes = [node["name"] for node in cluster.description["nodes"]]
         reachable_nodes = [node for node in nodes if node not in absent_nodes]
         report = recover_cluster(cluster, reachable_nodes, "--accept-data-loss")
-        assert (report["object_count"], report["unreconciled_volumes"]) == (1, [copy_record.volume])
+        assert (report["object_count"], report["unreconciled_volumes"]) == (2, [copy_record.volume])
         cluster.run_dev_command("start", "gateway-0")
 
-        corrupt_records(cluster, [shared_record], range(9))
-        client.put_object(Bucket="archive", Key="source", Body=data)
+        def list_released_ranges() -> list:
+            return cluster.get_report("volume", "show", str(data_volume))["released"]
+
+        corrupt_records(cluster, data_records, range(9))
+        store_files()
         time.sleep(RELEASE_SECONDS)
-        assert cluster.get_report("volume", "show", str(shared_record.volume))["released"] == []
+        assert list_released_ranges() == []
 
         cluster.run_dev_command("start", *absent_nodes)
-        wait_until(lambda: client.list_objects_v2(Bucket="archive")["KeyCount"] == 2, "it returns")
+        wait_until(lambda: client.list_objects_v2(Bucket="archive")["KeyCount"] == 3, "it returns")
         assert read_object(client, "archive", "copy") == data
+        wait_until(list_released_ranges, "the unshared chunk is released")

@@ -71,7 +71,8 @@ impl<T: Transport> MetadataClient<T> {
 
     /// Takes one page of the superseded chunks of `shard`, and queues those for release that no
     /// manifest of any shard refers to. Calls `restore_key` for each key that still does. Returns the
-    /// length of the page. With `may_lack_keys`, an absent copy may share the chunks, so all are kept.
+    /// number of chunks that have left the queue. With `may_lack_keys`, an absent copy may share a
+    /// chunk, so those without a reference stay in the queue.
     pub async fn resolve_superseded_chunks<F: Future<Output = ()>>(
         &self,
         shard: u32,
@@ -79,23 +80,24 @@ impl<T: Transport> MetadataClient<T> {
         restore_key: impl Fn(FileName) -> F,
     ) -> Result<usize> {
         let page = self.query_shard(shard, ListSupersededChunks {}).await?;
+        let mut resolved_count = 0;
         for chunks in page.chunk_by(|left, right| left.address.volume == right.address.volume) {
             let addresses = BTreeSet::from_iter(chunks.iter().map(|chunk| chunk.address));
             let volume = chunks[0].address.volume;
             let searches = (0..self.transport.get_catalog_shard_count()).map(|shard| {
                 self.fence_and_find_references(shard, volume, &addresses, &restore_key)
             });
-            let references = try_join_all(searches).await?;
-            let command = ResolveSupersededChunks {
-                chunks: chunks.to_vec(),
-                referenced: match may_lack_keys {
-                    true => addresses.clone(),
-                    false => references.into_iter().flatten().collect(),
-                },
-            };
-            self.propose_to_shard(shard, command).await?;
+            let referenced =
+                BTreeSet::from_iter(try_join_all(searches).await?.into_iter().flatten());
+            let mut chunks = chunks.to_vec();
+            chunks.retain(|chunk| !may_lack_keys || referenced.contains(&chunk.address));
+            if !chunks.is_empty() {
+                resolved_count += chunks.len();
+                let command = ResolveSupersededChunks { chunks, referenced };
+                self.propose_to_shard(shard, command).await?;
+            }
         }
-        Ok(page.len())
+        Ok(resolved_count)
     }
 
     /// Returns those `addresses` of `volume` that a manifest of `shard` does or will refer to.
