@@ -13,6 +13,9 @@ from support.format_fixture import FIXTURE_VERSIONS, extract_fixture
 from support.records import recover_cluster
 from support.s3 import expect_error, read_object
 
+# The only released range of a fixture, if it is the first chunk of the revised key, in volume 1.
+REPLACED_CHUNKS = dict.fromkeys([15, 16], {"start": 1_638_912, "end": 1_640_960})
+
 
 def assert_attributes_are_recovered(cluster: Cluster) -> None:
     """Check the tags, the supersession and the withdrawal, which only manifest copies still had."""
@@ -47,8 +50,8 @@ def test_slot_files_are_recovered_when_their_holders_return(clast_binary, tmp_pa
 
     def is_hole_explained() -> bool:
         """If a key's first revision returns before its second, the latter releases the chunk."""
-        volumes = cluster.get_report("volume", "list")
-        is_released = version >= 2 and any(volume["released"] for volume in volumes)
+        released = cluster.get_report("volume", "show", "1")["released"]
+        is_released = version in REPLACED_CHUNKS and released == [REPLACED_CHUNKS[version]]
         return is_released or has_notice("unreferenced_ranges")
 
     try:
