@@ -3,19 +3,14 @@
 import json
 import mmap
 import os
-import select
 import signal
-import socket
 import subprocess
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
-from socketserver import BaseRequestHandler, ThreadingTCPServer
-from threading import Event, Thread
-from urllib.parse import urlsplit
+from threading import Event
 
 import pytest
 
 from support.cluster import COMMAND_TIMEOUT_SECONDS
+from support.proxy import start_proxied_command
 from support.s3 import MIB, assert_bucket_is_empty, generate_bytes
 
 MARKER = b"\xa5" * 64
@@ -36,43 +31,6 @@ def write_files(directory, contents: dict[str, str]) -> None:
 
 def list_keys(client, bucket: str) -> list[str]:
     return [entry["Key"] for entry in client.list_objects_v2(Bucket=bucket)["Contents"]]
-
-
-@contextmanager
-def start_proxied_command(
-    cluster, transform: Callable[[bytes], bytes], *arguments, hangup_handler=signal.SIG_DFL
-) -> Iterator[subprocess.Popen]:
-    """Run `clast` through a proxy that applies `transform` to the bytes of both directions."""
-    url = urlsplit(cluster.endpoint)
-
-    class RelayHandler(BaseRequestHandler):
-        def handle(self):
-            with socket.create_connection((url.hostname, url.port)) as gateway, suppress(OSError):
-                peers = {gateway: self.request, self.request: gateway}
-                while data := (source := select.select(peers, [], [])[0][0]).recv(MIB):
-                    peers[source].sendall(transform(data))
-
-    environment = os.environ | {
-        "AWS_ACCESS_KEY_ID": cluster.description["access_key"],
-        "AWS_SECRET_ACCESS_KEY": cluster.description["secret_key"],
-    }
-    with ThreadingTCPServer(("127.0.0.1", 0), RelayHandler) as server:
-        server.daemon_threads = True
-        Thread(target=server.serve_forever, daemon=True).start()
-        endpoint = f"http://127.0.0.1:{server.server_address[1]}"
-        with subprocess.Popen(
-            [cluster.binary, *arguments, "--endpoint", endpoint],
-            env=environment,
-            stdout=subprocess.PIPE,
-            stderr=subprocess.PIPE,
-            text=True,
-            preexec_fn=lambda: signal.signal(signal.SIGHUP, hangup_handler),
-        ) as process:
-            try:
-                yield process
-            finally:
-                process.kill()
-                server.shutdown()
 
 
 def test_get_replaces_a_link_below_its_destination_and_not_the_target(cluster, bucket, tmp_path):

@@ -5,8 +5,10 @@ import json
 import pytest
 from obspy import UTCDateTime
 
-from support.cluster import wait_until
+from support.cluster import COMMAND_TIMEOUT_SECONDS, wait_until
+from support.proxy import start_proxied_command
 from support.records import FILE_DATA, collect_new_records, corrupt_records
+from support.s3 import MIB, generate_bytes, read_object
 from support.waveforms import Archive, generate_samples
 
 SYMBOL_COUNT, SLOT_COUNT = 4, 9
@@ -62,3 +64,28 @@ def test_salvage_saves_all_but_the_listed_ranges(cluster, tmp_path, intact_slot_
         first, last = UTCDateTime(time_range["start"]), UTCDateTime(time_range["end"])
         assert archive.fetch_records(start=first - 2, end=first - 1)
         assert archive.query_records(start=first + 1, end=last - 1).status_code == 503
+
+
+def test_salvage_lists_no_gap_in_the_copy_of_a_restored_key(cluster, client, bucket, tmp_path):
+    data, path = generate_bytes(MIB), tmp_path / "copy"
+    with collect_new_records(cluster) as records:
+        client.put_object(Bucket=bucket, Key="day", Body=data)
+    client.copy_object(Bucket=bucket, Key="copy", CopySource=f"{bucket}/day")
+    data_records = [record for record in records if record.kind == FILE_DATA]
+    corrupt_records(cluster, data_records, range(SLOT_COUNT))
+    client.put_object(Bucket=bucket, Key="day", Body=data)
+    assert read_object(client, bucket, "copy") == data
+    interrupted_requests = []
+
+    def interrupt_request(message: bytes) -> bytes:
+        """Close the connections of the read of the whole file, and of one block."""
+        if message.startswith(f"GET /{bucket}/copy".encode()) and len(interrupted_requests) < 2:
+            interrupted_requests.append(message)
+            raise ConnectionResetError
+        return message
+
+    arguments = ["get", "--salvage", f"s3://{bucket}/copy", path]
+    with start_proxied_command(cluster, interrupt_request, *arguments) as process:
+        output = process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)
+    assert (process.returncode, len(interrupted_requests)) == (0, 2), output
+    assert path.read_bytes() == data
