@@ -10,3 +10,6 @@ staging volume. If other uploads have needed that memory and the volume is delet
 same budget, so parts could wait for each other.
 
 `test_short_part_survives_a_holder_failure_before_its_trailer` in `tests/test_write_races.py` shows it. It was an expected failure before the fix.
+
+The case with a concurrent upload is open. `evict_stripes` drops the oldest retained stripe as soon as a request waits for `write_memory`. Evicting the stripes of staging volumes last would probably cover most cases, and has not been tried.
+`test_short_part_survives_a_holder_failure_beside_a_large_upload` in `tests/test_known_issues_writes.py` shows it, and is expected to fail.

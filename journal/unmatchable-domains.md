@@ -11,3 +11,5 @@ header is byte for byte a CreateBucket of that endpoint, so no fix exists for it
 
 `test_domain_must_be_able_to_match_a_host`, `test_listing_without_a_bucket_is_not_answered_with_the_buckets` and
 `test_empty_upload_to_an_unknown_virtual_host_creates_no_bucket` failed without the fix.
+
+`test_bare_upload_to_an_unknown_virtual_host_creates_no_bucket` in `tests/test_known_issues_writes.py` shows the open case, and is expected to fail. It can only pass once a gateway knows its path-style hosts.

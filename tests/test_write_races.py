@@ -10,16 +10,15 @@ import pytest
 
 from support.cluster import wait_until
 from support.processes import count_events, list_followers, stop_process
-from support.raw_http import SignedRequest, receive_response
+from support.raw_http import receive_response
 from support.s3 import (
     MIB,
     NO_RETRIES,
     Upload,
-    compute_crc32,
-    encode_base64,
     generate_bytes,
     read_object,
 )
+from support.staged_parts import begin_staged_part, list_filled_volumes
 
 SYMBOL_COUNT = 4
 # A server reloads its faults every 20 ms.
@@ -33,11 +32,6 @@ def cluster(start_small_cluster):
     with start_small_cluster(*options, "--voter-replacement-delay=1h") as cluster:
         cluster.get_report("cluster", "set", "--rebalance", "off")
         yield cluster
-
-
-def list_filled_volumes(cluster, volume_class: str) -> list[dict]:
-    volumes = cluster.get_report("volume", "list")
-    return [item for item in volumes if item["class"] == volume_class and item["committed_length"]]
 
 
 def find_grown_volume(cluster, old_volumes: list[dict]) -> dict:
@@ -104,24 +98,11 @@ def test_short_part_survives_a_holder_failure_before_its_trailer(
     cluster, client, bucket, object_url, stop_holder
 ):
     data, upload = generate_bytes(MIB), Upload(client, bucket, "key")
-    upload_id = upload.identity["UploadId"]
-    headers = {
-        "content-encoding": "aws-chunked",
-        "x-amz-content-sha256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER",
-        "x-amz-decoded-content-length": str(len(data)),
-        "x-amz-trailer": "x-amz-checksum-crc32",
-    }
-    url = f"{object_url}?partNumber=1&uploadId={upload_id}"
-    request = SignedRequest(cluster, "PUT", url, headers)
-    checksum = encode_base64(compute_crc32(data))
-    body = request.encode_chunks([data], f"x-amz-checksum-crc32:{checksum}")
-    trailer_offset = body.rindex(b"0\r\nx-amz-checksum")
-    connection = request.begin(len(body), body[:trailer_offset])
-    wait_until(lambda: bool(list_filled_volumes(cluster, "staging")), "the data is staged")
+    connection, trailer = begin_staged_part(cluster, upload, object_url, data)
     stop_holder(list_filled_volumes(cluster, "staging")[0])
     wait_until(lambda: not list_filled_volumes(cluster, "staging"), "the staging volume is deleted")
 
-    connection.send(body[trailer_offset:])
+    connection.send(trailer)
     response = receive_response(connection)
     assert response.status == 200, response.data
     upload.complete([{"PartNumber": 1, "ETag": md5(data).hexdigest()}])
