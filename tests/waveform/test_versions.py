@@ -1,7 +1,9 @@
 """`put --supersede` follows the recorded versions of a key."""
 
 import pytest
+from obspy import UTCDateTime
 
+from support.known_issues import check_behavior, known_issue
 from support.waveforms import Archive, generate_samples
 
 
@@ -102,10 +104,28 @@ def test_successor_with_a_large_number_causes_no_search_of_all_lower_ones(archiv
     assert directory.put_version(3) == archive.fetch_records()
 
 
+@known_issue
 def test_untagged_version_of_an_interrupted_release_is_replaced(archive, directory):
     directory.put_version(1)
     archive.store_file("day#2", [directory.pack_record(2)])
-    assert directory.put_version(3) == archive.fetch_records()
+    latest, served = directory.put_version(3), archive.fetch_records()
+    assert latest in served
+    check_behavior(served == latest, "day#2 is served beside the new version")
+
+
+def test_untagged_file_that_overlaps_by_one_sample_stays_served(archive, directory):
+    first = directory.put_version(1)
+    [channel] = archive.get_index_report("day")["channels"]
+    start_seconds = UTCDateTime(channel["end"]) - UTCDateTime(channel["start"])
+    [adjacent] = archive.pack_records(start_seconds, generate_samples(100, 2))
+    archive.store_file("day#2", [adjacent])
+
+    result = directory.put_file("day", first)
+    assert (result.returncode, archive.fetch_records()) == (0, first + adjacent)
+    result = directory.put_file("day", changed := directory.pack_record(3))
+    assert (result.returncode, archive.fetch_records()) == (0, changed + adjacent)
+    assert f"warning: {directory.url}day#2 overlaps" in result.stderr
+    assert "clast waveform supersede" in result.stderr
 
 
 def test_untagged_file_of_another_time_or_with_a_local_source_stays_served(archive, directory):

@@ -1,8 +1,8 @@
 //! Decides where `put --supersede` stores a file, and which stored files that replaces.
 //!
 //! The *versions* of a key are the key itself, the keys `KEY#N` that have [`VERSION_TAG`], and every
-//! recorded successor of a version. The name `KEY#N` alone does not make a file a version. Releases
-//! before the tag can have left one that is recognized by its content.
+//! recorded successor of a version. The name `KEY#N` does not make a file a version, even with
+//! overlapping samples. Releases before the tag can have left one that equals the local file.
 
 use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
@@ -60,6 +60,8 @@ struct Versions<'a> {
     client: &'a Client,
     root: &'a ObjectUrl,
     entries: Vec<Version>,
+    /// The `N` of each stored `KEY#N` that the search did not recognize as a version.
+    untagged_numbers: Vec<u64>,
 }
 
 impl Versions<'_> {
@@ -151,19 +153,38 @@ impl Versions<'_> {
             let stat = url.fetch_stat(self.client).await?;
             // An interrupted run of an earlier release left a version without the tag.
             if has_version_tag(&url, &stat)
-                || !source_keys.contains(&url.key)
-                    && self.overlaps_predecessor(file, number).await?
                 || is_next
                     && has_same_content(&file.path, &stat).await?
                     && !has_same_content(&file.path, &self.get_latest().1.stat).await?
             {
                 self.add_versions(url.key).await?;
+            } else if !source_keys.contains(&url.key) {
+                self.untagged_numbers.push(number);
             }
         }
     }
 
-    /// Returns whether the key with `number` has a channel and time in common with the version that
-    /// has the previous number, and is not the key of a local file beside `file`.
+    /// Prints a warning for each served `KEY#N` that may be an untagged version. Nothing
+    /// distinguishes it from an unrelated file, so only the user can supersede it by `new_url`.
+    async fn report_ambiguous_keys(&self, file: &FileTransfer, new_url: &ObjectUrl) {
+        for &number in &self.untagged_numbers {
+            let url = self.format_url(number);
+            // A failed lookup omits only the warning, and does not fail the upload.
+            if self.find_version(&url.key).is_none()
+                && (self.overlaps_predecessor(file, number).await).unwrap_or(false)
+            {
+                eprintln!(
+                    "warning: {url} overlaps a version of {} but lacks the tag {VERSION_TAG}, so \
+                     it stays served; if it is an old version, replace it by {new_url} with \
+                     `clast waveform supersede`",
+                    self.root
+                );
+            }
+        }
+    }
+
+    /// Returns whether the key with `number` is served, has a channel and time in common with the
+    /// version that has the previous number, and is not the key of a local file beside `file`.
     async fn overlaps_predecessor(&self, file: &FileTransfer, number: u64) -> anyhow::Result<bool> {
         let mut versions = self.entries.iter();
         let Some(predecessor) =
@@ -183,7 +204,7 @@ impl Versions<'_> {
                     && other.start <= entry.end
             })
         });
-        Ok(has_overlap && !index.withdrawn)
+        Ok(has_overlap && !index.withdrawn && !index.excluded && index.superseded_by.is_none())
     }
 
     /// Returns whether recorded supersessions lead from the key `start` to `end`, or they are equal.
@@ -293,6 +314,7 @@ pub(super) async fn plan_version(
         client,
         root,
         entries: Vec::new(),
+        untagged_numbers: Vec::new(),
     };
     versions.add_versions(root.key.clone()).await?;
     let root_stat = &versions.entries[0].stat;
@@ -333,6 +355,7 @@ pub(super) async fn plan_version(
     if !plan.is_stored {
         plan.url = versions.format_url(next_number);
         plan.tags = Some(format!("{VERSION_TAG}={next_number}"));
+        versions.report_ambiguous_keys(file, &plan.url).await;
     }
     plan.replaced_urls = versions.list_replaced_urls(&plan.url.key).await?;
     Ok(plan)
