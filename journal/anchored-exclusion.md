@@ -4,3 +4,6 @@ Found by an independent tester (a model): `put` and `verify` exited with 0 altho
 matched names at any depth. Such a pattern now matches only relative paths.
 
 `test_exclusion_with_a_leading_dot_matches_only_at_the_top` in `tests/test_local_files.py` failed without the fix.
+
+Once [the patterns applied to a source file](exclusion-of-named-file.md), another tester (a model) found that `put station/tmp URL --exclude ./tmp` stored nothing, because the name counted as the relative path.
+An anchored pattern must now match the source's path as it was given. `test_anchored_exclusion_matches_the_given_path_of_a_source_file` failed without the fix.

@@ -173,6 +173,17 @@ def test_exclusion_with_a_leading_dot_matches_only_at_the_top(cluster, client, b
     assert list_keys(client, bucket) == ["station/tmp/day"]
 
 
+def test_anchored_exclusion_matches_the_given_path_of_a_source_file(
+    cluster, client, bucket, tmp_path, monkeypatch
+):
+    write_files(tmp_path, {"tmp": "scratch", "station/tmp": "day"})
+    monkeypatch.chdir(tmp_path)
+    client.put_object(Bucket=bucket, Key="other", Body=b"other")
+    for index, path in enumerate(["station/tmp", "tmp", "./tmp"]):
+        cluster.get_report("put", path, f"s3://{bucket}/{index}/", "--exclude", "./tmp")
+    assert list_keys(client, bucket) == ["0/tmp", "other"]
+
+
 def test_verify_fails_for_a_withdrawn_key(cluster, bucket, tmp_path):
     write_files(tmp_path, {"day": "day"})
     path, url = tmp_path / "day", f"s3://{bucket}/day"

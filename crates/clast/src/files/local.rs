@@ -32,13 +32,11 @@ impl SelectionArguments {
         source: &Path,
         destination: &ObjectUrl,
     ) -> anyhow::Result<Vec<anyhow::Result<FileTransfer>>> {
-        // A file that is the source has its name as its relative path. A directory has an empty one.
-        let base = source
-            .parent()
-            .filter(|_| source.is_file())
-            .unwrap_or(source);
+        if source.is_file() && self.is_source_file_excluded(source) {
+            return Ok(Vec::new());
+        }
         let is_excluded = |path: &Path| {
-            path.strip_prefix(base)
+            path.strip_prefix(source)
                 .is_ok_and(|path| self.is_excluded(path))
         };
         let walk = WalkDir::new(source).follow_links(true).sort_by_file_name();
@@ -56,6 +54,15 @@ impl SelectionArguments {
             }
         }
         Ok(entries)
+    }
+
+    /// An anchored pattern must match `source` as it was given, and any other pattern its name.
+    fn is_source_file_excluded(&self, source: &Path) -> bool {
+        let path = source.strip_prefix(".").unwrap_or(source).to_string_lossy();
+        let name = source.file_name().unwrap_or_default().to_string_lossy();
+        (self.exclusion_patterns.iter()).any(|pattern| {
+            (pattern.matcher).matches(if pattern.is_anchored { &path } else { &name })
+        })
     }
 
     fn is_excluded(&self, relative_path: &Path) -> bool {
