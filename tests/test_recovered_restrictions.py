@@ -1,6 +1,5 @@
 """Withdrawals, removals of nodes and revocations of administrator keys survive a recovery."""
 
-import shutil
 import subprocess
 from contextlib import suppress
 from pathlib import Path
@@ -10,17 +9,15 @@ from botocore.exceptions import ClientError
 
 from support.cluster import wait_until
 from support.processes import get_pid
-from support.raw_http import SignedRequest
-from support.records import collect_new_records, corrupt_records, recover_cluster
+from support.records import (
+    collect_new_records,
+    corrupt_records,
+    delete_replicas,
+    recover_cluster,
+    send_request,
+)
 
 CLUSTER_OPTIONS = ["--gateways=1", "--catalog-shards=1", "--repair-delay=1h"]
-
-
-def delete_replicas(cluster, nodes: list[str], group_pattern: str) -> None:
-    cluster.run_dev_command("kill", "--all")
-    for node in nodes:
-        for path in cluster.directory.glob(f"data/{node}/raft/replicas/{group_pattern}"):
-            shutil.rmtree(path)
 
 
 def has_exited(cluster, name: str) -> bool:
@@ -28,18 +25,6 @@ def has_exited(cluster, name: str) -> bool:
     with suppress(FileNotFoundError, ProcessLookupError):
         return not Path(f"/proc/{get_pid(cluster, name)}/cmdline").read_bytes()
     return True
-
-
-def send_request(cluster, method: str, path: str):
-    """Return the first response that is not a 503."""
-    responses = []
-
-    def is_answered() -> bool:
-        responses.append(SignedRequest(cluster, method, f"{cluster.endpoint}/{path}").send())
-        return responses[-1].status != 503
-
-    wait_until(is_answered, f"{method} {path} is answered")
-    return responses[-1]
 
 
 def test_withdrawal_of_an_absent_key_survives_the_next_recovery(start_small_cluster):

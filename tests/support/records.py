@@ -7,6 +7,7 @@ from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 from support.cluster import Cluster, wait_until
+from support.raw_http import SignedRequest
 
 RECORD_ALIGNMENT = 512
 KIND_OFFSET = 11
@@ -50,6 +51,13 @@ def corrupt_records(cluster: Cluster, records: Iterable[Record], slot_indices: r
                     file.write(bytes(32))
 
 
+def delete_replicas(cluster: Cluster, nodes: list[str], group_pattern: str) -> None:
+    cluster.run_dev_command("kill", "--all")
+    for node in nodes:
+        for path in cluster.directory.glob(f"data/{node}/raft/replicas/{group_pattern}"):
+            shutil.rmtree(path)
+
+
 def start_nodes_for_recovery(cluster: Cluster, nodes: list[str]) -> None:
     cluster.run_dev_command("start", *nodes)
 
@@ -76,3 +84,15 @@ def rebuild_catalog(cluster: Cluster) -> dict:
     report = recover_cluster(cluster, nodes)
     cluster.run_dev_command("up")
     return report
+
+
+def send_request(cluster: Cluster, method: str, path: str):
+    """Return the first response that is not a 503."""
+    responses = []
+
+    def is_answered() -> bool:
+        responses.append(SignedRequest(cluster, method, f"{cluster.endpoint}/{path}").send())
+        return responses[-1].status != 503
+
+    wait_until(is_answered, f"{method} {path} is answered")
+    return responses[-1]
