@@ -3,6 +3,7 @@
 //! An abort and a completion are ordered by the catalog, so a wrong clock can fail an upload but
 //! cannot damage an object.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,11 +25,16 @@ pub(super) async fn expire_uploads(
     expired_count: Counter,
 ) -> Result<(), MetadataError> {
     // In metadata from a backup, an open upload may have been completed since.
-    if !history.is_history_consistent() {
+    // An expiry cannot be undone and is never urgent, so it also waits out a loss beyond the tolerance.
+    let view = cluster.get_view();
+    let holders = BTreeSet::from_iter(view.volumes().flat_map(|volume| volume.iter_nodes()));
+    let down_holders =
+        (view.topology().nodes()).filter(|node| !node.is_up() && holders.contains(&node.id));
+    if !history.is_history_consistent() || down_holders.count() > cluster.profile.tolerance() {
         return Ok(());
     }
     let mut earliest_time = None;
-    let buckets = Vec::from_iter(cluster.get_view().buckets().cloned());
+    let buckets = Vec::from_iter(view.buckets().cloned());
     for bucket in buckets {
         let mut uploads = list_open_uploads(&cluster, bucket.name);
         while is_responsible(&cluster, bucket.created_at.0)
