@@ -74,6 +74,18 @@ def test_gateway_with_a_slow_clock_changes_no_past_answer(start_small_cluster, t
         assert archive.fetch_records(asof=cited_time) == new
 
 
+def test_query_through_a_fast_gateway_postdates_no_later_change(start_small_cluster, tmp_path):
+    with start_small_cluster(node_count=9) as cluster:
+        cluster.wait_for_latest_format()
+        archive = Archive(cluster, "XX", "archive")
+        [record] = archive.pack_records(0, generate_samples(100))
+        restart_with_clock_offset(cluster, "gateway-1", 600, tmp_path)
+        response = archive.query_records(asof=UTCDateTime() + 590)
+        assert (response.status_code, "synchronize" in response.text) == (503, True)
+        archive.store_file("key", [record])
+        assert archive.fetch_records(asof=UTCDateTime()) == record
+
+
 def test_answer_for_a_past_time_has_the_marks_of_that_time(archive):
     [record] = archive.pack_records(0, generate_samples(100))
     archive.store_file("day", [record])

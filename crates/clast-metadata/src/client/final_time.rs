@@ -12,6 +12,8 @@ use crate::final_time::{GetGroupTimes, GroupTimes, RaiseFinalTime};
 use crate::{FileName, MetadataError};
 
 const MAX_CLOCK_SKEW: Duration = RECENT_SUPERSESSION_AGE.checked_div(2).unwrap();
+/// How far a final time may be ahead of a leader's clock.
+const MAX_FINAL_TIME_LEAD: Duration = Duration::from_secs(1);
 /// The final time stays this far behind the clocks, so that few changes in flight need another time.
 const FINAL_TIME_LAG_MILLISECONDS: u64 = 500;
 
@@ -25,7 +27,7 @@ impl<T: Transport> MetadataClient<T> {
     pub async fn finalize_time(&self, time: Timestamp) -> Result<()> {
         let raise_time = |(shard, leader_time): (Option<u32>, Timestamp)| async move {
             // All later changes would get a time in the future.
-            check_clock_skew(time, leader_time)?;
+            check_clock_skew(time, leader_time, MAX_FINAL_TIME_LEAD)?;
             let now = Timestamp::now().min(leader_time);
             let time = time.max(Timestamp(now.0.saturating_sub(FINAL_TIME_LAG_MILLISECONDS)));
             match shard {
@@ -70,20 +72,21 @@ impl<T: Transport> MetadataClient<T> {
         check_clock_skew(
             self.query_shard(shard, GetGroupTimes {}).await?.leader_time,
             time,
+            MAX_CLOCK_SKEW,
         )
     }
 }
 
-/// Fails if `later` exceeds `earlier` by more than [`MAX_CLOCK_SKEW`].
-fn check_clock_skew(later: Timestamp, earlier: Timestamp) -> Result<()> {
+/// Fails if `later` exceeds `earlier` by more than `max_skew`.
+fn check_clock_skew(later: Timestamp, earlier: Timestamp, max_skew: Duration) -> Result<()> {
     let skew = later.saturating_duration_since(earlier);
-    if skew <= MAX_CLOCK_SKEW {
+    if skew <= max_skew {
         return Ok(());
     }
     Err(MetadataError::Unavailable(format!(
         "the clocks of this gateway and a metadata leader differ by {} s, but at most {} s are \
          allowed; synchronize them",
         skew.as_secs(),
-        MAX_CLOCK_SKEW.as_secs()
+        max_skew.as_secs()
     )))
 }
