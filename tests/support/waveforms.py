@@ -47,7 +47,7 @@ class Archive:
         description = cluster.description
         self.cluster = cluster
         self.network = network
-        self.bucket = bucket or f"network-{network}"
+        self.bucket = bucket or f"network-{network.lower()}"
         self.s3_client = cluster.create_client(0)
         self.s3_client.create_bucket(Bucket=self.bucket)
         # Queries go to the gateway that did not receive the upload.
