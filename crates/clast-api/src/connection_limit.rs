@@ -26,6 +26,7 @@ struct ConnectionTable {
 
 struct ConnectionState {
     has_request: AtomicBool,
+    has_had_request: AtomicBool,
     closure: CancellationToken,
 }
 
@@ -76,6 +77,7 @@ impl ConnectionLimit {
             table.next_id,
             Arc::new(ConnectionState {
                 has_request,
+                has_had_request: AtomicBool::new(false),
                 closure,
             }),
         );
@@ -111,15 +113,17 @@ impl ConnectionPermit {
     /// Protects the connection from replacement until the guard is dropped.
     pub(crate) fn start_request(&self) -> RequestGuard {
         self.state.has_request.store(true, Ordering::Relaxed);
+        self.state.has_had_request.store(true, Ordering::Relaxed);
         RequestGuard(self.state.clone())
     }
 
-    /// Returns whether another connection has replaced this one, and this one has no request.
+    /// Returns whether another connection has replaced this one, and this one has never had a request.
+    /// Otherwise the end of its last response may still be unsent.
     pub(crate) fn is_obsolete(&self) -> bool {
         let table = self.limit.lock_table();
         let connections = table.connections.get(&self.address);
         !connections.is_some_and(|connections| connections.contains_key(&self.id))
-            && !self.state.has_request.load(Ordering::Relaxed)
+            && !self.state.has_had_request.load(Ordering::Relaxed)
     }
 }
 
@@ -165,11 +169,26 @@ mod tests {
             .each_ref()
             .map(|permit| permit.state.closure.is_cancelled());
         assert_eq!(closures, [false, true, true, false]);
-        assert_eq!(
-            permits.each_ref().map(ConnectionPermit::is_obsolete),
-            closures
-        );
         drop(permits);
         assert_eq!(limit.lock_table().count, 2);
+    }
+
+    #[test]
+    fn replaced_connection_is_aborted_only_if_it_has_sent_no_response() {
+        let limit = ConnectionLimit::new(4);
+        let admit_connection = |host: u8| {
+            let closure = CancellationToken::new();
+            limit
+                .try_admit_connection([10, 0, 0, host].into(), closure)
+                .unwrap()
+        };
+        let permits = [1; 4].map(admit_connection);
+        drop(permits[0].start_request());
+        let _other_permits = [2; 2].map(admit_connection);
+        assert!(permits[0].state.closure.is_cancelled());
+        assert_eq!(
+            permits.each_ref().map(ConnectionPermit::is_obsolete),
+            [false, true, false, false]
+        );
     }
 }
