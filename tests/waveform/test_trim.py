@@ -181,7 +181,9 @@ def test_trimmed_record_starts_with_the_last_sample_at_a_whole_microsecond(archi
         assert samples == [source[index] for index in expected]
 
 
-def test_many_windows_of_a_long_record_take_linear_time(archive):
+def test_many_windows_of_a_long_record_take_linear_time(waveform_cluster):
+    # With the files of other tests, a query of all buckets would exceed the limit on combinations.
+    archive = Archive(waveform_cluster, "XX", bucket="long-record")
     samples, indices = generate_samples(1_500_000, bit_count=2), range(0, 1_500_000, 75)
     [record] = archive.pack_records(0, samples, formatversion=3, reclen=1_000_000)
     archive.store_file("key", [record])
@@ -193,9 +195,10 @@ def test_many_windows_of_a_long_record_take_linear_time(archive):
         return int(stat_path.read_text().rpartition(")")[2].split()[11]) / os.sysconf("SC_CLK_TCK")
 
     initial_seconds = read_cpu_seconds()
-    answer = archive.send_request("dataselect/1/queryauth", data=f"format=original\n{body}").content
+    response = archive.send_request("dataselect/1/queryauth", data=f"format=original\n{body}")
+    assert response.status_code == 200, response.text
     assert read_cpu_seconds() - initial_seconds < 10
-    records = MS3Record.from_buffer(answer, unpack_data=True)
+    records = MS3Record.from_buffer(response.content, unpack_data=True)
     assert [record.datasamples.tolist() for record in records] == samples[indices, None].tolist()
 
 
