@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use clast_planner::Node;
+use clast_planner::{Node, Volume};
 use clast_runtime::failure_times::FailureTimes;
 use clast_runtime::peers::PeerHealth;
 
@@ -32,6 +32,11 @@ impl HolderMonitor {
             peer_health,
             silent_holders: FailureTimes::default(),
         }
+    }
+
+    /// Returns whether a holder of `volume` has stopped answering any request of this gateway.
+    pub(crate) fn has_suspect_holder(&self, volume: &Volume) -> bool {
+        (volume.slots.iter()).any(|slot| self.peer_health.is_suspect(slot.node))
     }
 
     /// Returns the result of `query`, or `None` if `holder` is unreachable.

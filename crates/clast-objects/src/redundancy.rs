@@ -26,7 +26,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::holders::{UnknownRedundancy, find_valid_records, probe_holder};
 use crate::{ObjectError, Objects};
 
-/// Holders that confirmed their records this recently are not probed.
+/// Holders that confirmed their records this recently are not probed, unless one is suspect.
 const PROBE_EXEMPTION_PERIOD: Duration = Duration::from_secs(1);
 
 /// The bytes of a slot file that a holder verifies for one request: 32 records of the default profile.
@@ -130,7 +130,10 @@ impl Objects {
         confirmed_since: Instant,
     ) -> Result<BTreeSet<ChunkAddress>, ObjectError> {
         let (view, profile) = (self.cluster.get_view(), self.cluster.profile);
-        let is_complete = |chunk| get_complete_volume(profile, &view, chunk).is_some();
+        let is_complete = |chunk| {
+            get_complete_volume(profile, &view, chunk)
+                .is_some_and(|volume| !self.holder_monitor.has_suspect_holder(volume))
+        };
         if confirmed_since.elapsed() < PROBE_EXEMPTION_PERIOD && chunks.iter().all(is_complete) {
             return Ok(BTreeSet::new());
         }
