@@ -12,3 +12,5 @@ A chunk that no holder had verified becomes a candidate only after such a verifi
 repeated checks while a rewrite runs, and one round of probes after each rewrite, which a rewrite of under a second used to skip.
 
 `test_return_of_a_holder_ends_the_rewrite_of_its_stripes` shows it for both kinds of key.
+
+At a load average of about 300 on 32 cores, the tester's script still got one 503 after five rewrites. On the idle machine it passed. This is open, and has no test.

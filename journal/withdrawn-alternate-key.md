@@ -7,3 +7,5 @@ The first pass, which records withdrawals before any key is inserted, dropped th
 If the copy with the withdrawal never returns, nothing can know of it.
 
 Test: `returning_keys_neither_displace_nor_close_later_files`, which was seen to fail without the fix.
+
+From format 17, a recovery restores the withdrawal from the nodes before its holders return. The tester's script for the returning withdrawal can therefore no longer write the key again, and stops in its set-up.
