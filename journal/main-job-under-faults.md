@@ -10,3 +10,4 @@ upload was paced at 10 MB/s, to bound the data. `repair_delay` was 30 s.
 | Commit | Uploads | Verified reads | Retries | Slowest read | Repair ended |
 |---|---|---|---|---|---|
 | b56c975 | 12 of 12, 8.0 GB, all read back | 2,753 | None | 3.3 s | 62 s after the kill |
+| 7ce31d7, unoptimized | 15 of 15, 9.3 GB, all read back | 3,094 | None | 3.9 s | 64 s after the kill |
