@@ -61,12 +61,14 @@ impl FormatVersion {
     pub const V16: Self = Self(16);
     /// The commands and rules that `docs/formats.md` lists for this version.
     pub const V17: Self = Self(17);
+    /// The commands and rules that `docs/formats.md` lists for this version.
+    pub const V18: Self = Self(18);
 
     /// The highest version of the previous release. A peer that does not support it is refused.
     pub const PREVIOUS_RELEASE: Self = Self::V2;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::V17;
+    pub const LATEST: Self = Self::V18;
 }
 
 impl fmt::Display for FormatVersion {
