@@ -1,9 +1,10 @@
 """`put --supersede` follows the recorded versions of a key."""
 
+import re
+
 import pytest
 from obspy import UTCDateTime
 
-from support.known_issues import check_behavior, known_issue
 from support.waveforms import Archive, generate_samples
 
 
@@ -104,13 +105,18 @@ def test_successor_with_a_large_number_causes_no_search_of_all_lower_ones(archiv
     assert directory.put_version(3) == archive.fetch_records()
 
 
-@known_issue
-def test_untagged_version_of_an_interrupted_release_is_replaced(archive, directory):
-    directory.put_version(1)
+@pytest.mark.parametrize("first_station", ["STA", "TYPO"])
+def test_untagged_version_of_an_interrupted_release_is_replaced(archive, directory, first_station):
+    """The command stores nothing until the user has run the command that it names."""
+    first = directory.put_version(1, station=first_station)
     archive.store_file("day#2", [directory.pack_record(2)])
-    latest, served = directory.put_version(3), archive.fetch_records()
-    assert latest in served
-    check_behavior(served == latest, "day#2 is served beside the new version")
+    served = archive.fetch_records()
+    assert directory.put_file("day", first).returncode == 0
+
+    result = directory.put_file("day", directory.pack_record(3))
+    assert (result.returncode, archive.fetch_records()) == (1, served)
+    archive.get_report(*re.search("`clast (.*)`", result.stderr)[1].split())
+    assert directory.put_version(3) == archive.fetch_records()
 
 
 def test_untagged_file_that_overlaps_by_one_sample_stays_served(archive, directory):
@@ -124,8 +130,6 @@ def test_untagged_file_that_overlaps_by_one_sample_stays_served(archive, directo
     assert (result.returncode, archive.fetch_records()) == (0, first + adjacent)
     result = directory.put_file("day", changed := directory.pack_record(3))
     assert (result.returncode, archive.fetch_records()) == (0, changed + adjacent)
-    assert f"warning: {directory.url}day#2 overlaps" in result.stderr
-    assert "clast waveform supersede" in result.stderr
 
 
 def test_untagged_file_of_another_time_or_with_a_local_source_stays_served(archive, directory):
@@ -154,6 +158,27 @@ def test_successor_whose_suffix_is_no_version_number_is_replaced(archive, direct
 def test_downloaded_tree_reverts_no_version(archive, directory):
     directory.put_version(1)
     latest, restored = directory.put_version(2), directory.path / "restored"
+    archive.get_report("get", directory.url, restored)
+    archive.get_report("put", "--supersede", restored, directory.url)
+    assert archive.fetch_records() == latest
+
+
+def test_downloaded_tree_reverts_no_version_that_is_newer_than_the_tree(archive, directory):
+    directory.put_version(1)
+    directory.put_version(2)
+    restored = directory.path.with_name(f"{directory.path.name}-restored")
+    archive.get_report("get", directory.url, restored)
+    latest = directory.put_version(3)
+    archive.get_report("put", "--supersede", restored, directory.url)
+    assert archive.fetch_records() == latest
+
+
+def test_downloaded_tree_completes_an_interrupted_supersession(archive, directory):
+    directory.put_version(1)
+    latest, restored = directory.pack_record(2), directory.path / "restored"
+    archive.s3_client.put_object(
+        Bucket=archive.bucket, Key="day#2", Body=latest, Tagging="clast-version=2"
+    )
     archive.get_report("get", directory.url, restored)
     archive.get_report("put", "--supersede", restored, directory.url)
     assert archive.fetch_records() == latest

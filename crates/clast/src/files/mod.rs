@@ -3,6 +3,7 @@
 mod comparison;
 mod content_hash;
 mod corrections;
+mod coverage;
 mod durability;
 mod get;
 mod list;

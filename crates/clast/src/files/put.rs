@@ -150,7 +150,7 @@ async fn store_version(
         }
     };
     for previous in &plan.replaced_urls {
-        supersede_file(client, previous, &plan.url).await?;
+        supersede_file(client, previous, &plan.successor_url).await?;
     }
     Ok((outcome, plan.url))
 }

@@ -5,7 +5,7 @@
 //! overlapping samples. Releases before the tag can have left one that equals the local file.
 
 use std::collections::{BTreeMap, HashSet};
-use std::path::Path;
+use std::path::PathBuf;
 
 use anyhow::{bail, ensure};
 use clast_client::Client;
@@ -14,6 +14,7 @@ use clast_metadata::CorrectionAction;
 use clast_waveform::IndexReport;
 
 use super::content_hash::has_same_content;
+use super::coverage::Coverage;
 use super::transfer::FileTransfer;
 use crate::object_url::ObjectUrl;
 use crate::waveform_service::fetch_index;
@@ -33,6 +34,8 @@ pub(super) struct VersionPlan {
     pub tags: Option<String>,
     /// The versions to supersede, oldest first.
     pub replaced_urls: Vec<ObjectUrl>,
+    /// The version that supersedes them.
+    pub successor_url: ObjectUrl,
 }
 
 struct Version {
@@ -164,47 +167,49 @@ impl Versions<'_> {
         }
     }
 
-    /// Prints a warning for each served `KEY#N` that may be an untagged version. Nothing
-    /// distinguishes it from an unrelated file, so only the user can supersede it by `new_url`.
-    async fn report_ambiguous_keys(&self, file: &FileTransfer, new_url: &ObjectUrl) {
+    /// Fails if a served `KEY#N` may be an untagged version, which would stay served beside a new one.
+    /// Nothing distinguishes it from an unrelated file, so only the user can decide.
+    async fn check_untagged_keys(&self, file: &FileTransfer) -> anyhow::Result<()> {
         for &number in &self.untagged_numbers {
             let url = self.format_url(number);
-            // A failed lookup omits only the warning, and does not fail the upload.
-            if self.find_version(&url.key).is_none()
-                && (self.overlaps_predecessor(file, number).await).unwrap_or(false)
-            {
-                eprintln!(
-                    "warning: {url} overlaps a version of {} but lacks the tag {VERSION_TAG}, so \
-                     it stays served; if it is an old version, replace it by {new_url} with \
-                     `clast waveform supersede`",
-                    self.root
-                );
+            if self.find_version(&url.key).is_some() || !self.may_be_version(file, number).await? {
+                continue;
             }
+            let (old_url, new_url) = match self.get_latest() {
+                (latest_number, latest) if latest_number < number => (&latest.url, &url),
+                (_, latest) => (&url, &latest.url),
+            };
+            bail!(
+                "{url} overlaps this file or its versions, but lacks the tag {VERSION_TAG}. If it is a \
+                 version, run `clast waveform supersede {old_url} {new_url}`; otherwise download it as \
+                 {:?}. Then repeat this command",
+                format_local_version(file, number)
+            );
         }
+        Ok(())
     }
 
-    /// Returns whether the key with `number` is served, has a channel and time in common with the
-    /// version that has the previous number, and is not the key of a local file beside `file`.
-    async fn overlaps_predecessor(&self, file: &FileTransfer, number: u64) -> anyhow::Result<bool> {
+    /// Returns whether the key with `number` is served, has no local file beside `file`, follows a
+    /// version, and overlaps that version or `file`.
+    async fn may_be_version(&self, file: &FileTransfer, number: u64) -> anyhow::Result<bool> {
         let mut versions = self.entries.iter();
         let Some(predecessor) =
             versions.find(|version| self.parse_number(&version.url.key) == Some(number - 1))
         else {
             return Ok(false);
         };
-        if has_local_version(file, number) {
+        if format_local_version(file, number).exists() {
             return Ok(false);
         }
         let index = fetch_index(self.client, &self.format_url(number)).await?;
-        // The times have a fixed width, so they compare as text.
-        let has_overlap = index.channels.iter().any(|entry| {
-            predecessor.index.channels.iter().any(|other| {
-                entry.channel == other.channel
-                    && entry.start <= other.end
-                    && other.start <= entry.end
-            })
-        });
-        Ok(has_overlap && !index.withdrawn && !index.excluded && index.superseded_by.is_none())
+        if index.withdrawn || index.excluded || index.channels.is_empty() {
+            return Ok(false);
+        }
+        let coverage = Coverage::from_report(&index)?;
+        Ok(
+            coverage.overlaps(&Coverage::from_report(&predecessor.index)?)
+                || coverage.overlaps(&Coverage::read_file(&file.path).await?),
+        )
     }
 
     /// Returns whether recorded supersessions lead from the key `start` to `end`, or they are equal.
@@ -278,11 +283,11 @@ impl Versions<'_> {
     }
 }
 
-/// Returns whether the local file `FILE#number` exists.
-fn has_local_version(file: &FileTransfer, number: u64) -> bool {
+/// Returns the path `FILE#number`.
+fn format_local_version(file: &FileTransfer, number: u64) -> PathBuf {
     let mut path = file.path.clone().into_os_string();
     path.push(format!("#{number}"));
-    Path::new(&path).exists()
+    path.into()
 }
 
 fn has_version_tag(url: &ObjectUrl, stat: &StatReport) -> bool {
@@ -302,6 +307,7 @@ pub(super) async fn plan_version(
         is_stored: false,
         tags: None,
         replaced_urls: Vec::new(),
+        successor_url: root.clone(),
     };
     if client
         .get_object_size(&root.bucket, &root.key)
@@ -328,12 +334,14 @@ pub(super) async fn plan_version(
     }
     let next_number = versions.add_unlinked_versions(file, source_keys).await?;
     // `get` saves each version under its own name, so the first one is then no update of the latest.
-    let latest_number = versions.get_latest().0;
-    if latest_number > 1
-        && has_local_version(file, latest_number)
-        && has_same_content(&file.path, &versions.entries[0].stat).await?
-    {
+    let has_local_version = versions.entries.iter().skip(1).any(|version| {
+        let number = versions.parse_number(&version.url.key);
+        number.is_some_and(|number| format_local_version(file, number).exists())
+    });
+    if has_local_version && has_same_content(&file.path, &versions.entries[0].stat).await? {
         plan.is_stored = true;
+        plan.successor_url = versions.get_latest().1.url.clone();
+        plan.replaced_urls = versions.list_replaced_urls(&plan.successor_url.key).await?;
         return Ok(plan);
     }
     // The file may also have been updated from a version that a manual correction made the only one.
@@ -355,8 +363,9 @@ pub(super) async fn plan_version(
     if !plan.is_stored {
         plan.url = versions.format_url(next_number);
         plan.tags = Some(format!("{VERSION_TAG}={next_number}"));
-        versions.report_ambiguous_keys(file, &plan.url).await;
+        versions.check_untagged_keys(file).await?;
     }
+    plan.successor_url = plan.url.clone();
     plan.replaced_urls = versions.list_replaced_urls(&plan.url.key).await?;
     Ok(plan)
 }
