@@ -5,6 +5,6 @@ gave the whole window. The search ignored files outside the window, and spans we
 
 The search now includes 15 s around each window, and is repeated with 1.5 sample periods if a slower channel ends near an edge. A span that another one of its quality continues across an edge is extended to that edge.
 
-The cost is the catalog rows of the neighbouring files, and their index sections if they have gaps. Below 0.1 Hz, a window that has no sample and is over 15 s from both files still gets no span, because nothing reveals the rate.
+The cost is the catalog rows of the neighbouring files, and their index sections if they have gaps. A window without a sample needs [a wider search](slow-channel-between-two-files.md).
 
 `test_availability_does_not_depend_on_the_files_at_the_edges_of_a_window` in `tests/waveform/test_boundaries.py` failed without the fix.

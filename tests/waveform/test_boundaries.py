@@ -10,6 +10,7 @@ import pytest
 from obspy import UTCDateTime
 from pymseed import DataEncoding, MS3Record, nstime2timestr
 
+from support.known_issues import check_behavior, known_issue
 from support.s3 import MIB, Upload
 from support.waveforms import MIDNIGHT, Archive, generate_samples, pack_records
 
@@ -75,7 +76,7 @@ def test_availability_does_not_depend_on_the_files_at_the_edges_of_a_window(arch
         for index in range(file_count):
             archive.store_file(f"{station}-{index}", records[index::file_count])
     windows = [(99.5, 199.5), (99, 200), (50, 199.7), (199.5, 300), (299.5, 350)]
-    for window in windows + [(99.2, 99.8)] * (rate == 1):
+    for window in [*windows, (99.2, 99.8), (199.4, 199.5)]:
         start, end = (MIDNIGHT + index / rate for index in window)
         expected, actual = (
             [line.split()[-2:] for line in response.text.splitlines()[1:]]
@@ -85,6 +86,19 @@ def test_availability_does_not_depend_on_the_files_at_the_edges_of_a_window(arch
             )
         )
         assert actual == expected != [], window
+
+
+@pytest.mark.parametrize(("rate", "has_span"), [(1 / 86_400, True), (0.01, True), (1, False)])
+def test_availability_lists_a_window_between_two_files_with_gaps(archive, rate, has_span):
+    """The catalog has no sample rate for such files. At 1 Hz, the window is in a real gap."""
+    codes, period = f"{archive.network}.STA..HHZ", max(1 / rate, 100)
+    files = [(-9 / rate, [range(3), range(7, 10)]), (period, [range(3), range(7, 10)])]
+    for index, (offset, ranges) in enumerate(files):
+        records = [pack_range(codes, MIDNIGHT + offset, rate, indices)[0] for indices in ranges]
+        archive.store_file(str(index), records)
+    start, end = MIDNIGHT + 0.4 * period, MIDNIGHT + 0.6 * period
+    lines = archive.query_availability(start=start, end=end).text.splitlines()[1:]
+    assert [line.split()[-2:] for line in lines] == [[str(start), str(end)]] * has_span
 
 
 def test_request_lines_select_every_sample(archive):
@@ -148,3 +162,17 @@ def test_unusual_record_at_a_part_boundary_is_served(archive, case):
         [upload.upload_part(1, file[: 5 * MIB]), upload.upload_part(2, file[5 * MIB :])]
     )
     assert archive.fetch_records() == first + middle + last
+
+
+@known_issue
+def test_better_quality_that_ignored_a_leap_second_hides_the_worse_one(archive):
+    """A recorder that counted the leap second, and then lost 1 s, writes the same records."""
+    codes, start = f"{archive.network}.STA..HHZ", LEAP_SECOND - 5
+    better = [pack_range(codes, start, 20, indices)[0] for indices in [range(200), range(200, 400)]]
+    archive.store_file("better", better)
+    archive.store_file("raw", pack_range(codes, start, 20, range(150, 250), pubversion=1))
+    line = format_line(archive, "STA", start.ns, (start + 20).ns)
+    values = fetch_samples(archive, [line])["STA"]
+    expected = [2 * VERSION_FACTOR + index for index in range(400)]
+    assert set(expected) <= set(values)
+    check_behavior(values == expected, "the answer has raw samples")

@@ -165,8 +165,13 @@ impl QueryPermit {
     /// Sets the query's memory to `byte_count`, unless it would have to wait.
     pub(crate) fn resize_memory(&self, byte_count: usize) -> Result<(), WaveformError> {
         self.shrink_memory(byte_count);
-        self.memory.lock().used_bytes = 0;
+        self.reuse_memory();
         self.reserve_memory(byte_count)
+    }
+
+    /// Makes all of the query's memory available to its later reservations.
+    pub(crate) fn reuse_memory(&self) {
+        self.memory.lock().used_bytes = 0;
     }
 
     /// Releases all of the query's memory above `retained_bytes`.

@@ -6,17 +6,21 @@ use clast_mseed::{Channel, Interval, Quality, Time, TimeSpan};
 use clast_planner::Timestamp;
 use futures::TryStreamExt;
 
-use crate::plan::compute_span_margin;
-use crate::search::{ChannelMatch, MAX_SPAN_COUNT};
+use crate::plan::{MAX_MARGIN_SECONDS, compute_span_margin};
+use crate::search::{ChannelMatch, MAX_SPAN_COUNT, Source};
 use crate::sections::ChannelSource;
 use crate::{Search, WaveformError, Waveforms};
 
 /// The estimated memory of a span, with its row and text in the answer.
 const SPAN_BYTES: usize = 384;
-/// The seconds around the windows that the first search includes. They suffice down to 0.1 Hz.
+/// The seconds around the windows in which every channel's spans are loaded. They suffice down to 0.1 Hz.
 const INITIAL_MARGIN: f64 = 15.0;
+const MARGIN_REDUCTION_FACTOR: f64 = 100.0;
 /// Bounds the search among the spans that start or end at nearly the same time.
 const MAX_NEIGHBOR_COUNT: usize = 64;
+
+/// The margins in seconds of the channels that need more than [`INITIAL_MARGIN`].
+type Margins = BTreeMap<Channel, f64>;
 
 /// Samples without a gap in one file, cut to a query's window.
 #[derive(Clone, Copy, Debug)]
@@ -47,28 +51,22 @@ impl Waveforms {
         &self,
         search: &Search,
     ) -> Result<BTreeMap<Channel, Vec<AvailableSpan>>, WaveformError> {
-        let mut channels = self.find_channels(search, INITIAL_MARGIN).await?;
-        let mut available = self.load_spans(search, &channels, INITIAL_MARGIN).await?;
-        let margins = available.iter().flat_map(|(channel, spans)| {
-            let windows = &channels[channel].windows;
-            spans.iter().filter_map(|found| {
-                let (margin, Interval { start, end }) =
-                    (compute_span_margin(&found.span)?, found.span.interval);
-                let is_near_edge = |time| {
-                    let interval = Interval {
-                        start: time,
-                        end: time,
-                    }
-                    .add_margin(margin);
-                    interval.intersect_all(windows).any(|part| part != interval)
-                };
-                (is_near_edge(start) || is_near_edge(end)).then_some(margin)
-            })
-        });
-        let margin = margins.fold(0.0, f64::max);
-        if margin > INITIAL_MARGIN {
-            channels = self.find_channels(search, margin).await?;
-            available = self.load_spans(search, &channels, margin).await?;
+        let (mut channels, mut margins) = self.find_channels_with_margins(search).await?;
+        let mut available = self.load_spans(search, &mut channels, &margins).await?;
+        let mut has_wider_margin = false;
+        for (channel, spans) in &available {
+            let margin = compute_edge_margin(spans, &channels[channel].windows);
+            if margin > get_margin(&margins, channel) {
+                margins.insert(channel.clone(), margin);
+                has_wider_margin = true;
+            }
+        }
+        if has_wider_margin {
+            let max_margin = margins.values().copied().fold(0.0, f64::max);
+            drop((channels, available));
+            search.permit.reuse_memory();
+            channels = self.find_channels(search, max_margin).await?;
+            available = self.load_spans(search, &mut channels, &margins).await?;
         }
         let mut span_count = 0;
         for (channel, spans) in &mut available {
@@ -85,13 +83,45 @@ impl Waveforms {
         Ok(available)
     }
 
-    /// Returns the uncut spans of `channels` within `margin` seconds of their windows.
+    /// Also finds the channels that have a whole window between two files, and their margins.
+    async fn find_channels_with_margins(
+        &self,
+        search: &Search,
+    ) -> Result<(BTreeMap<Channel, ChannelMatch>, Margins), WaveformError> {
+        let mut windows = search.selectors.iter().map(|selector| selector.window);
+        let mut search_margin =
+            match windows.any(|window| window.get_duration() < MAX_MARGIN_SECONDS) {
+                true => MAX_MARGIN_SECONDS,
+                false => INITIAL_MARGIN,
+            };
+        let channels = loop {
+            match self.find_channels(search, search_margin).await {
+                // Rows outside the windows must not make a query exceed its limits.
+                Err(WaveformError::TooLarge { .. }) if search_margin > INITIAL_MARGIN => {
+                    search_margin = INITIAL_MARGIN.max(search_margin / MARGIN_REDUCTION_FACTOR);
+                    search.permit.reuse_memory();
+                }
+                result => break result?,
+            }
+        };
+        let margins = channels.iter().filter_map(|(channel, found)| {
+            let margin = compute_gap_margin(found);
+            (margin > INITIAL_MARGIN).then(|| (channel.clone(), margin))
+        });
+        let margins = margins.collect();
+        Ok((channels, margins))
+    }
+
+    /// Returns the uncut spans of `channels` within `margins` of their windows, and drops other sources.
     async fn load_spans(
         &self,
         search: &Search,
-        channels: &BTreeMap<Channel, ChannelMatch>,
-        margin: f64,
+        channels: &mut BTreeMap<Channel, ChannelMatch>,
+        margins: &Margins,
     ) -> Result<BTreeMap<Channel, Vec<AvailableSpan>>, WaveformError> {
+        for (channel, found) in channels.iter_mut() {
+            found.retain_near_sources(get_margin(margins, channel));
+        }
         let (mut available, mut span_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
         let mut add_spans = |entry: ChannelSource<'_>, spans: &[TimeSpan]| {
             let ChannelSource {
@@ -100,6 +130,7 @@ impl Waveforms {
                 source,
                 ..
             } = entry;
+            let margin = get_margin(margins, channel);
             let is_open = self.cluster.has_anonymous_grant(&source.bucket);
             let spans = spans
                 .iter()
@@ -122,7 +153,7 @@ impl Waveforms {
                 .reserve_memory(added_count * size_of::<AvailableSpan>())
         };
         let mut sources_with_gaps = Vec::new();
-        for entry in ChannelSource::list_sources(channels) {
+        for entry in ChannelSource::list_sources(&*channels) {
             let interval = entry.source.extent;
             match entry.source.sample_rate {
                 Some(sample_rate) => add_spans(
@@ -143,6 +174,67 @@ impl Waveforms {
         }
         Ok(available)
     }
+}
+
+fn get_margin(margins: &Margins, channel: &Channel) -> f64 {
+    margins.get(channel).copied().unwrap_or(INITIAL_MARGIN)
+}
+
+/// Returns the longest time between two files of one quality code that has a whole window of `found`,
+/// and that may be a sample period.
+fn compute_gap_margin(found: &ChannelMatch) -> f64 {
+    let mut sources = Vec::from_iter(&found.sources);
+    sources.sort_by_key(|source| (source.quality.to_code(), source.extent));
+    let get_max_gap = |source: &Source| match source.sample_rate {
+        Some(sample_rate) => {
+            let interval = source.extent;
+            compute_span_margin(&TimeSpan {
+                interval,
+                sample_rate,
+            })
+            .unwrap_or(0.0)
+        }
+        None => MAX_MARGIN_SECONDS,
+    };
+    let mut margin = 0.0_f64;
+    for sources in sources.chunk_by(|left, right| left.quality.to_code() == right.quality.to_code())
+    {
+        let mut previous = sources[0];
+        for &source in &sources[1..] {
+            let gap = Interval {
+                start: previous.extent.end,
+                end: source.extent.start,
+            };
+            let mut parts = gap.intersect_all(&found.windows);
+            if gap.get_duration() <= get_max_gap(previous).min(get_max_gap(source))
+                && parts.any(|part| gap.start < part.start && part.end < gap.end)
+            {
+                margin = margin.max(gap.get_duration());
+            }
+            if source.extent.end > previous.extent.end {
+                previous = source;
+            }
+        }
+    }
+    margin
+}
+
+/// Returns the seconds around `windows` in which a span can continue one of `spans`.
+fn compute_edge_margin(spans: &[AvailableSpan], windows: &[Interval]) -> f64 {
+    let margins = spans.iter().filter_map(|found| {
+        let (margin, Interval { start, end }) =
+            (compute_span_margin(&found.span)?, found.span.interval);
+        let is_near_edge = |time| {
+            let interval = Interval {
+                start: time,
+                end: time,
+            }
+            .add_margin(margin);
+            interval.intersect_all(windows).any(|part| part != interval)
+        };
+        (is_near_edge(start) || is_near_edge(end)).then_some(margin)
+    });
+    margins.fold(0.0, f64::max)
 }
 
 /// Where one of `spans` continues another across an edge of `windows`, extends it to that edge, as if

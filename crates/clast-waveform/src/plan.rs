@@ -17,7 +17,7 @@ const MAX_BLOCK_COUNT: u64 = 1_000_000;
 /// Consecutive samples of a continuous segment are at most this many periods apart.
 const MAX_SAMPLE_DISTANCE: f64 = 1.5;
 /// Bounds the search around a window, whatever rate a record claims.
-const MAX_MARGIN_SECONDS: f64 = MAX_SAMPLE_DISTANCE * 86_400.0;
+pub(crate) const MAX_MARGIN_SECONDS: f64 = MAX_SAMPLE_DISTANCE * 86_400.0;
 
 /// Returns how many seconds from `span` a continuation of it can be, unless it has no rate.
 pub(crate) fn compute_span_margin(span: &TimeSpan) -> Option<f64> {
@@ -250,11 +250,9 @@ impl Waveforms {
             let mut channels = self.find_channels(search, max_margin).await?;
             let get_margin = |channel: &Channel| margins.get(channel).copied().unwrap_or(0.0);
             for (channel, found) in &mut channels {
-                let (mut sources, margin) =
-                    (std::mem::take(&mut found.sources), get_margin(channel));
-                sources.retain(|source| found.is_near(source.extent.restore_leap_second(), margin));
-                sources.dedup_by(|left, right| left.get_series_key() == right.get_series_key());
-                found.sources = sources;
+                found.retain_near_sources(get_margin(channel));
+                (found.sources)
+                    .dedup_by(|left, right| left.get_series_key() == right.get_series_key());
             }
             let (candidates, files) = self
                 .collect_candidates(&channels, get_margin, &search.permit)

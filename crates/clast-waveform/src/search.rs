@@ -188,6 +188,13 @@ impl ChannelMatch {
         parts.next().is_some()
     }
 
+    /// Drops the sources that have no time within `margin` seconds of a window.
+    pub fn retain_near_sources(&mut self, margin: f64) {
+        let mut sources = std::mem::take(&mut self.sources);
+        sources.retain(|source| self.is_near(source.extent.restore_leap_second(), margin));
+        self.sources = sources;
+    }
+
     /// Returns the parts of `span` that are in the windows.
     pub fn clip_span(&self, span: TimeSpan) -> impl Iterator<Item = TimeSpan> {
         span.interval
@@ -197,6 +204,20 @@ impl ChannelMatch {
 }
 
 impl Waveforms {
+    /// Returns one of the buckets of `search` that has a file in its windows.
+    pub async fn find_bucket(&self, search: &Search) -> Result<Option<String>, WaveformError> {
+        if search.buckets.is_empty() {
+            return Ok(None);
+        }
+        let find_channels = || self.find_channels(search, 0.0);
+        let channels = (search.permit).run_with_memory(search.is_narrow(), find_channels);
+        let mut sources = channels
+            .await?
+            .into_values()
+            .flat_map(|found| found.sources);
+        Ok(sources.next().map(|source| source.bucket))
+    }
+
     /// Finds the files that may have samples within `margin` seconds of the windows of `search`.
     pub(crate) async fn find_channels(
         &self,
