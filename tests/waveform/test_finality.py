@@ -86,13 +86,49 @@ def test_query_through_a_fast_gateway_postdates_no_later_change(start_small_clus
         assert archive.fetch_records(asof=UTCDateTime()) == record
 
 
+def test_postdated_change_is_acknowledged_only_at_its_time(start_small_cluster, tmp_path):
+    """A slightly slow clock postdates a change, as repeated refusals at final times do."""
+    clock_offset = -4
+    with start_small_cluster(node_count=9) as cluster:
+        cluster.wait_for_latest_format()
+        archive = Archive(cluster, "XX", "archive")
+        [record] = archive.pack_records(0, generate_samples(100))
+        restart_with_clock_offset(cluster, "gateway-0", clock_offset, tmp_path)
+        archive.store_file("first", [b"opens a volume"])
+        assert archive.fetch_records(asof=UTCDateTime()) == b""
+        archive.store_file("key", [record])
+        assert archive.fetch_records(asof=UTCDateTime() + clock_offset) == record
+
+        assert archive.fetch_records(asof=UTCDateTime()) == record
+        archive.get_report("waveform", "exclude", "s3://archive/key")
+        assert archive.fetch_records(asof=UTCDateTime() + clock_offset) == b""
+
+
 def test_answer_for_a_past_time_has_the_marks_of_that_time(archive):
     [record] = archive.pack_records(0, generate_samples(100))
     archive.store_file("day", [record])
     answers = []
-    for mark, expected in [("off", record), ("off", b""), ("on", b""), ("off", record)]:
+    for mark, expected in [("off", record), ("off", b""), ("on", b""), ("on", record)]:
         answers.append((time := UTCDateTime(), expected))
         assert archive.fetch_records(asof=time) == expected
         archive.cluster.get_report("bucket", "waveforms", archive.bucket, mark)
     for time, expected in answers:
         assert archive.fetch_records(asof=time) == expected
+
+
+def test_past_answer_with_files_of_a_bucket_that_is_unmarked_now_is_refused(archive):
+    [record] = archive.pack_records(0, generate_samples(100))
+    earlier_time = UTCDateTime()
+    archive.store_file("day", [record])
+    cited_time = UTCDateTime()
+    assert archive.fetch_records(asof=cited_time) == record
+    archive.cluster.get_report("bucket", "waveforms", archive.bucket, "off")
+
+    base_path = f"/fdsnws/buckets/{archive.bucket}"
+    for send_query in [archive.query_records, archive.query_availability]:
+        response = send_query(asof=cited_time)
+        assert (response.status_code, base_path in response.text) == (403, True)
+    assert archive.fetch_records(asof=cited_time, sta="OTHER") == b""
+    assert archive.fetch_records(asof=earlier_time) == b""
+    archive.endpoint += base_path
+    assert archive.fetch_records(asof=cited_time) == record

@@ -20,6 +20,7 @@ use crate::convergence::StripeCopies;
 use crate::indexer::Indexer;
 use crate::proposal::{
     MAX_ATTEMPT_COUNT, Proposal, compute_retry_time, describe_exhausted_attempts,
+    wait_until_effective,
 };
 use crate::redundancy::Evidence;
 use crate::restoration::RepeatedWrite;
@@ -128,6 +129,7 @@ impl Objects {
         proposal.manifest.created_at = Timestamp::now();
         let completed = completion.as_ref().map(|completion| &completion.completed);
         let state = self.reserve_key(&mut proposal, completed).await?;
+        wait_until_effective(state.manifest.created_at).await;
         let created = state.manifest.write_id == proposal.manifest.write_id;
         let manifest = if created {
             let evidence = Evidence::ConfirmedSince(check_time);

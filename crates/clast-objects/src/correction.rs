@@ -18,7 +18,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::proposal::{MAX_ATTEMPT_COUNT, compute_retry_time, describe_exhausted_attempts};
+use crate::proposal::{
+    MAX_ATTEMPT_COUNT, compute_retry_time, describe_exhausted_attempts, wait_until_effective,
+};
 use crate::{ObjectError, Objects};
 
 const MAX_REASON_LENGTH: usize = 1000;
@@ -162,6 +164,8 @@ impl Objects {
                     let is_reserved = state.exclusion == exclusion;
                     if is_reserved {
                         log_correction(&name, action, access_key);
+                        let latest = exclusion.history.last();
+                        wait_until_effective(latest.map_or(time, |latest| latest.time)).await;
                     }
                     return Ok((state, is_reserved));
                 }

@@ -5,7 +5,8 @@ use std::pin::pin;
 use clast_gateway::{AccessKeyError, Gateway};
 use clast_metadata::{AccessKey, Bucket, Permission};
 use clast_planner::Timestamp;
-use clast_waveform::BUCKET_PATH_PREFIX;
+use clast_waveform::{BUCKET_PATH_PREFIX, Search, format_base_path};
+use futures::FutureExt;
 use futures::future::{Either, select};
 use http::StatusCode;
 
@@ -14,8 +15,15 @@ use super::error::FdsnError;
 const AUTHENTICATION_ADVICE: &str =
     "use queryauth with an access key and its secret as user and password";
 
-/// The names of the buckets to search, and whether each is public.
-type Selection = (Vec<String>, Vec<bool>);
+#[derive(Default, PartialEq)]
+struct Selection {
+    /// The buckets to search.
+    names: Vec<String>,
+    /// Whether each of them is public.
+    public_flags: Vec<bool>,
+    /// The buckets that were marked at the query's past time, but are not any more.
+    unmarked_names: Vec<String>,
+}
 
 /// Returns the result of `run_query` for the buckets that [`select_buckets`] chooses from a state
 /// with every change that was committed before the call.
@@ -26,9 +34,22 @@ pub(super) async fn run_in_buckets<T, F: Future<Output = Result<T, FdsnError>>>(
     gateway: &Gateway,
     key: Option<&AccessKey>,
     requested_bucket: Option<&str>,
-    as_of: Option<Timestamp>,
-    run_query: impl Fn(Vec<String>) -> F,
+    search: &Search,
+    run_query: impl Fn(Search) -> F,
 ) -> Result<T, FdsnError> {
+    let as_of = search.as_of;
+    let build_search = |buckets: &[String]| Search {
+        buckets: buckets.to_vec(),
+        ..search.clone()
+    };
+    let run_selection = |selection: &Selection| {
+        let unmarked_search = build_search(&selection.unmarked_names);
+        let query = Box::pin(run_query(build_search(&selection.names)));
+        Box::pin(async move {
+            check_unmarked_buckets(gateway, &unmarked_search).await?;
+            query.await
+        })
+    };
     let confirmation = pin!(select_current_buckets(
         gateway,
         key,
@@ -38,7 +59,7 @@ pub(super) async fn run_in_buckets<T, F: Future<Output = Result<T, FdsnError>>>(
     let known_buckets = gateway.buckets().list_known_buckets();
     let current = match select_buckets(gateway, known_buckets, key, requested_bucket, as_of).ok() {
         None => confirmation.await?,
-        Some(assumed) => match select(confirmation, Box::pin(run_query(assumed.0.clone()))).await {
+        Some(assumed) => match select(confirmation, run_selection(&assumed)).await {
             Either::Left((current, query)) => match current? {
                 current if current == assumed => return query.await,
                 current => current,
@@ -49,7 +70,21 @@ pub(super) async fn run_in_buckets<T, F: Future<Output = Result<T, FdsnError>>>(
             },
         },
     };
-    Box::pin(run_query(current.0)).await
+    run_selection(&current).await
+}
+
+/// Fails if the buckets of `search` have contributed to its answer. Without their marks they must not
+/// be served, and an answer without them would pass for the cited one.
+async fn check_unmarked_buckets(gateway: &Gateway, search: &Search) -> Result<(), FdsnError> {
+    let Some(bucket) = gateway.waveforms().find_bucket(search).boxed().await? else {
+        return Ok(());
+    };
+    let detail = format!(
+        "the answer at asof had files of bucket {bucket:?}, which is no longer served here; query each \
+         bucket at its own base URL, such as {}, or choose a time after its mark was removed",
+        format_base_path(&bucket)
+    );
+    Err(FdsnError::new(StatusCode::FORBIDDEN, detail))
 }
 
 async fn select_current_buckets(
@@ -82,7 +117,7 @@ async fn select_current_buckets(
     select_buckets(gateway, buckets, key.as_ref(), requested_bucket, as_of)
 }
 
-/// Returns `requested_bucket`, or else the `buckets` that are marked at `as_of`, as far as the caller may read them.
+/// Returns `requested_bucket`, or else the `buckets` that are marked both now and at `as_of`, as far as the caller may read them.
 fn select_buckets(
     gateway: &Gateway,
     mut buckets: Vec<Bucket>,
@@ -90,9 +125,18 @@ fn select_buckets(
     requested_bucket: Option<&str>,
     as_of: Option<Timestamp>,
 ) -> Result<Selection, FdsnError> {
-    let describe_bucket = |bucket: Bucket| {
-        let is_public = gateway.buckets().has_anonymous_grant(&bucket.name);
-        (bucket.name, is_public)
+    let create_selection = |buckets: Vec<Bucket>| {
+        let mut selection = Selection::default();
+        for bucket in buckets {
+            if requested_bucket.is_some() || bucket.is_served(None) {
+                let is_public = gateway.buckets().has_anonymous_grant(&bucket.name);
+                selection.public_flags.push(is_public);
+                selection.names.push(bucket.name);
+            } else {
+                selection.unmarked_names.push(bucket.name);
+            }
+        }
+        selection
     };
     buckets.retain(|bucket| {
         key.is_some_and(|key| key.allows(&bucket.name, Permission::Read))
@@ -101,7 +145,7 @@ fn select_buckets(
     if let Some(name) = requested_bucket {
         let bucket = buckets.into_iter().find(|bucket| bucket.name == name);
         let bucket = bucket.ok_or_else(|| describe_refusal(key, name))?;
-        return Ok(Selection::from_iter([describe_bucket(bucket)]));
+        return Ok(create_selection(vec![bucket]));
     }
     let has_undecided_mark = buckets
         .iter()
@@ -121,7 +165,7 @@ fn select_buckets(
         );
         return Err(FdsnError::new(StatusCode::FORBIDDEN, detail));
     }
-    Ok(buckets.into_iter().map(describe_bucket).collect())
+    Ok(create_selection(buckets))
 }
 
 /// Only a caller who could read `bucket` learns whether it exists.

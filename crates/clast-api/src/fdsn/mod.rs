@@ -172,14 +172,8 @@ impl FdsnServices {
         if let Some(time) = search.as_of {
             self.gateway.waveforms().finalize_time(time).boxed().await?;
         }
-        let answer_query = |buckets| {
-            let (search, query) = (
-                Search {
-                    buckets,
-                    ..search.clone()
-                },
-                query.clone(),
-            );
+        let answer_query = |search: Search| {
+            let query = query.clone();
             async move {
                 if operation == Operation::Records {
                     dataselect::select_records(&self.gateway, &search, query, http_version).await
@@ -189,14 +183,9 @@ impl FdsnServices {
                 }
             }
         };
-        let response = buckets::run_in_buckets(
-            &self.gateway,
-            key.as_ref(),
-            bucket,
-            search.as_of,
-            answer_query,
-        )
-        .await?;
+        let response =
+            buckets::run_in_buckets(&self.gateway, key.as_ref(), bucket, &search, answer_query)
+                .await?;
         response.ok_or_else(|| FdsnError::new(no_data_status, "no data matches the request"))
     }
 }

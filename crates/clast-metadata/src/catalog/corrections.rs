@@ -14,7 +14,7 @@ use crate::versioned::Versioned;
 use crate::{FileName, MAX_PAGE_LENGTH, Withdrawal};
 
 /// Exceeds the duration of a search plus the clock skew that a gateway tolerates.
-pub(crate) const RECENT_SUPERSESSION_AGE: Duration = Duration::from_secs(30 * 60);
+pub(crate) const RECENT_SUPERSESSION_AGE: Duration = Duration::from_secs(60 * 60);
 
 /// Whether an object is hidden. Its manifest copy includes this value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -58,3 +58,10 @@ async fn clock_that_is_an_hour_off_can_neither_finalize_nor_supersede() {
     );
     assert_eq!(client.check_supersession_time(&name, now).await, Ok(()));
 }
+
+#[tokio::test]
+async fn clock_that_is_29_minutes_behind_can_supersede() {
+    let (client, name) = (&Fixture::start().await.client, FileName::new(BUCKET, "key"));
+    let time = Timestamp(Timestamp::now().0 - 29 * 60_000);
+    assert_eq!(client.check_supersession_time(&name, time).await, Ok(()));
+}
