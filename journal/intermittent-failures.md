@@ -74,3 +74,9 @@ about 150, but passed 16 of 16 runs with `nice` up to 15. In the slowest, of 107
 
 `checker_catches_a_vote_from_an_old_disk` failed once, because the gateways noticed the [old shard](old-shards.md) and answered 503 before any read missed a key.
 The planted bug now also ends that periodic check, the comparison under each leadership, and that of the volume marks. The test and the violation that it expects are unchanged.
+
+## A wait that ended after the first volume
+
+`only_a_holder_that_answers_probes_gets_a_finding_for_a_missing_proof` failed twice on a loaded machine without any finding. In both runs, the second gateway logged the
+expected finding at the moment when the test ended. The test waited for `oldest_pass_time`, which is set as soon as any volume has completed a pass. It now also waits until no volume
+is pending. Its assertion is unchanged.

@@ -169,7 +169,7 @@ async fn only_a_holder_that_answers_probes_gets_a_finding_for_a_missing_proof() 
     cluster.run_command(&["scrub"]);
     wait_until("the scrub has ended", async || {
         let report: ScrubReport = cluster.get_report("scrub", &[]).await;
-        report.oldest_pass_time.is_some()
+        report.oldest_pass_time.is_some() && report.pending_volume_count == 0
     })
     .await;
     let findings = fixture.list_findings().findings;
