@@ -80,3 +80,9 @@ The planted bug now also ends that periodic check, the comparison under each lea
 `only_a_holder_that_answers_probes_gets_a_finding_for_a_missing_proof` failed twice on a loaded machine without any finding. In both runs, the second gateway logged the
 expected finding at the moment when the test ended. The test waited for `oldest_pass_time`, which is set as soon as any volume has completed a pass. It now also waits until no volume
 is pending. Its assertion is unchanged.
+
+## A failed directory that replaced itself
+
+`a_failed_disk_takes_out_only_its_own_slots` timed out in 1 of 23 runs on an overloaded 32-core machine. It renames a data directory that has no file system of its own, so the node
+creates the path again after 1 s, as [documented](../docs/disks.md#missing-and-replaced-disks). The repair began later than that, and put some slots there instead of on the other disk.
+A dangling link now keeps the path unusable. The assertions are unchanged.

@@ -285,6 +285,8 @@ async fn a_failed_disk_takes_out_only_its_own_slots() {
     assert!(!lost_files.is_empty() && !surviving_files.is_empty());
 
     fs::rename(&directories[0], cluster.directory().join("unmounted")).unwrap();
+    // The node would create the path again as a replacement, which could receive the slots.
+    std::os::unix::fs::symlink("absent", &directories[0]).unwrap();
     wait_until(
         "the lost slots are recoded onto the other disk",
         async || {
