@@ -227,3 +227,7 @@ class TestFormat15(Format2Tests):
 
 class TestFormat16(TestFormat15):
     version = 16
+
+
+class TestFormat17(TestFormat15):
+    version = 17

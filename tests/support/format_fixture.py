@@ -6,7 +6,7 @@ from pathlib import Path
 
 from support.cluster import iterate_free_addresses
 
-FIXTURE_VERSIONS = [1, 2, 15, 16]
+FIXTURE_VERSIONS = [1, 2, 15, 16, 17]
 
 
 def get_fixture_path(version: int) -> Path:
