@@ -1,12 +1,12 @@
 """Unusual but valid requests, and clients that replay a request or keep resources."""
 
 import re
-import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from http.client import HTTPConnection
 from pathlib import Path
+from threading import Event
 from urllib.parse import urlsplit
 
 import pytest
@@ -34,6 +34,25 @@ def cluster(start_small_cluster):
     limits = {"CLAST_MAX_CONNECTIONS": str(MAX_CONNECTION_COUNT), "CLAST_CLIENT_TIMEOUT": "1h"}
     with start_small_cluster("--repair-delay=1h", node_count=9, **limits) as cluster:
         yield cluster
+
+
+@pytest.fixture(scope="module", autouse=True)
+def slow_challenge(cluster):
+    """The future status of a POST whose body takes 62 s, which the other tests overlap."""
+    piece, piece_count, stop_event = b"\n" * (64 << 10), 62, Event()
+
+    def send_slowly() -> int:
+        with closing(connect_from("127.0.0.1", cluster.endpoint)) as connection:
+            headers = {"Content-Length": str(piece_count * len(piece))}
+            connection.request("POST", f"/fdsnws/{AUTHENTICATED_QUERY_PATH}", b"", headers)
+            for _ in range(piece_count):
+                stop_event.wait(1)
+                connection.send(piece)
+            return connection.getresponse().status
+
+    with ThreadPoolExecutor(1) as executor:
+        yield executor.submit(send_slowly)
+        stop_event.set()
 
 
 def connect_from(source_host: str, endpoint: str) -> HTTPConnection:
@@ -94,20 +113,6 @@ def test_idle_connections_of_one_address_leave_room_for_another(cluster):
             is_connection_served("127.0.0.1")
         assert not is_connection_served("127.0.0.1")
         assert is_connection_served("127.0.0.2")
-
-
-def test_slow_body_is_received_after_a_digest_challenge(cluster):
-    """Python's urllib, which ObsPy uses, sends the whole body before it reads the 401.
-
-    The server discards unread input for only 10 s."""
-    piece, piece_count = b"\n" * (64 << 10), 60
-    with closing(connect_from("127.0.0.1", cluster.endpoint)) as connection:
-        headers = {"Content-Length": str(piece_count * len(piece))}
-        connection.request("POST", f"/fdsnws/{AUTHENTICATED_QUERY_PATH}", b"", headers)
-        for _ in range(piece_count):
-            connection.send(piece)
-            time.sleep(0.25)
-        assert connection.getresponse().status == 401
 
 
 def test_unread_listings_stay_within_the_documented_memory(cluster, client, bucket):
@@ -193,3 +198,8 @@ def test_empty_upload_to_an_unknown_virtual_host_creates_no_bucket(cluster, clie
     assert "marker" not in [entry["Name"] for entry in client.list_buckets()["Buckets"]]
     # A path-style endpoint may start with the name of a bucket.
     assert SignedRequest(cluster, "PUT", url, headers).send().status == 200
+
+
+def test_slow_body_is_received_after_a_digest_challenge(slow_challenge):
+    """Python's urllib, which ObsPy uses, sends the whole body before it reads the 401."""
+    assert slow_challenge.result() == 401

@@ -38,6 +38,16 @@ pub struct AccessKeys {
 }
 
 impl AccessKeys {
+    /// Returns true for the first request in the cluster with the HTTP `digest`, whose nonce was
+    /// issued at `nonce_time`.
+    pub async fn claim_digest(
+        &self,
+        digest: &str,
+        nonce_time: Timestamp,
+    ) -> Result<bool, MetadataError> {
+        self.cluster.metadata.claim_digest(digest, nonce_time).await
+    }
+
     /// Returns the authenticated record of `access_key`, unless it has expired or was revoked more
     /// than `access_cache_ttl` ago. A known key normally costs no metadata request.
     pub async fn get_access_key(&self, access_key: &str) -> Result<AccessKey, AccessKeyError> {

@@ -2,10 +2,12 @@
 //!
 //! A nonce is its time of issue with a MAC under a key that all gateways share, so the challenge
 //! and its response may reach different gateways. Clients' digests do not cover a POST body, so that MAC
-//! does. A client whose nonce is for another body gets a new one with `stale=true`, and repeats its request.
+//! does. Clients also reuse a nonce, or get it with an empty body. Such a digest is valid with any body, but only
+//! for the request that *claims* it in the catalog. Any other gets a new nonce with `stale=true`.
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::{digest, hmac};
@@ -13,6 +15,7 @@ use clast_gateway::{AccessKeyError, Gateway};
 use clast_metadata::AccessKey;
 use clast_planner::Timestamp;
 use clast_rpc::FormatVersion;
+use futures::FutureExt;
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, Method, Uri};
 use md5::{Digest, Md5};
@@ -23,6 +26,7 @@ use super::request::read_body;
 
 const REALM: &str = "FDSN";
 const NONCE_LIFETIME_MS: u64 = 300_000;
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(10);
 const WRONG_CREDENTIALS: &str = "the user and password must be an access key and its secret";
 
 const STALE_NONCE: &str = "the nonce has expired, or is for another request body";
@@ -30,6 +34,13 @@ const STALE_NONCE: &str = "the nonce has expired, or is for another request body
 enum Refusal {
     Challenge { detail: String, is_stale: bool },
     Unavailable(AccessKeyError),
+}
+
+/// A digest with the right secret, whose nonce [`DigestAuthenticator::check_nonce`] must still accept.
+pub(super) struct VerifiedDigest {
+    nonce: String,
+    received_at: Timestamp,
+    is_claimed: bool,
 }
 
 pub(super) struct DigestAuthenticator {
@@ -43,14 +54,14 @@ impl DigestAuthenticator {
         Self { gateway, nonce_key }
     }
 
-    /// Returns the access key whose secret signed the method and URI of `request`, and the nonce, which
+    /// Returns the access key whose secret signed the method and URI of `request`, and the digest, which
     /// the caller must pass to [`Self::check_nonce`].
     ///
     /// A challenge consumes the body. Some clients send all of it before they read the response.
     pub(super) async fn authenticate_request(
         &self,
         request: &mut HttpRequest,
-    ) -> Result<(AccessKey, String), FdsnError> {
+    ) -> Result<(AccessKey, VerifiedDigest), FdsnError> {
         let verification = self.verify_digest(request.method(), request.uri(), request.headers());
         let (detail, is_stale) = match verification.await {
             Ok(credentials) => return Ok(credentials),
@@ -70,14 +81,27 @@ impl DigestAuthenticator {
         Err(self.create_challenge(&detail, is_stale, body_hash))
     }
 
-    /// Fails unless `nonce` was issued for a request with this POST `body`, or for one without.
-    pub(super) fn check_nonce(&self, nonce: &str, body: Option<&[u8]>) -> Result<(), FdsnError> {
+    /// Fails if `digest` may be the replay of a request with another POST `body`.
+    pub(super) fn check_nonce(
+        &self,
+        digest: &VerifiedDigest,
+        body: Option<&[u8]>,
+    ) -> Result<(), FdsnError> {
+        let (nonce, now) = (&digest.nonce, digest.received_at);
         let body_hash = body.map(|body| digest::digest(&digest::SHA256, body));
-        let is_valid = |body_hash| is_authentic_nonce(&self.nonce_key, nonce, body_hash);
-        if is_valid(body_hash) || !self.binds_bodies() && is_valid(None) {
-            return Ok(());
+        let is_valid = |body_hash: &[u8]| is_valid_nonce(&self.nonce_key, nonce, body_hash, now);
+        let is_accepted = match &body_hash {
+            Some(hash) => {
+                digest.is_claimed
+                    || is_valid(hash.as_ref())
+                    || !self.binds_bodies() && is_valid(&[])
+            }
+            None => is_valid(&[]) || self.is_valid_for_any_body(nonce, now),
+        };
+        match is_accepted {
+            true => Ok(()),
+            false => Err(self.create_challenge(STALE_NONCE, true, body_hash)),
         }
-        Err(self.create_challenge(STALE_NONCE, true, body_hash))
     }
 
     /// Gateways of earlier releases neither issue nor accept a nonce that covers a body.
@@ -90,7 +114,7 @@ impl DigestAuthenticator {
         method: &Method,
         uri: &Uri,
         headers: &HeaderMap,
-    ) -> Result<(AccessKey, String), Refusal> {
+    ) -> Result<(AccessKey, VerifiedDigest), Refusal> {
         let create_refusal = |detail: &str, is_stale| Refusal::Challenge {
             detail: detail.to_owned(),
             is_stale,
@@ -131,11 +155,44 @@ impl DigestAuthenticator {
         if verify_slices_are_equal(expected.as_bytes(), response.as_bytes()).is_err() {
             return Err(create_refusal(WRONG_CREDENTIALS, false));
         }
-        if !is_current_nonce(nonce, Timestamp::now()) {
+        let received_at = Timestamp::now();
+        if !is_current_nonce(nonce, received_at) {
             return Err(create_refusal(STALE_NONCE, true));
         }
         let key = self.gateway.access_keys().get_access_key(user).await;
-        Ok((key.map_err(convert_error)?, nonce.to_owned()))
+        let key = key.map_err(convert_error)?;
+        // The claim precedes the body, so that a replay cannot overtake a slow one.
+        let is_claimed = method == Method::POST
+            && may_have_another_body(nonce, count)
+            && self.claim_digest(&expected, nonce, received_at).await;
+        let digest = VerifiedDigest {
+            nonce: nonce.to_owned(),
+            received_at,
+            is_claimed,
+        };
+        Ok((key, digest))
+    }
+
+    /// Returns whether `nonce` is valid, and this request is certainly the first with `digest`.
+    async fn claim_digest(&self, digest: &str, nonce: &str, now: Timestamp) -> bool {
+        let Some(time) = parse_issue_time(nonce).filter(|_| self.is_valid_for_any_body(nonce, now))
+        else {
+            return false;
+        };
+        let claim = self
+            .gateway
+            .access_keys()
+            .claim_digest(digest, time)
+            .boxed();
+        matches!(
+            tokio::time::timeout(CLAIM_TIMEOUT, claim).await,
+            Ok(Ok(true))
+        )
+    }
+
+    fn is_valid_for_any_body(&self, nonce: &str, now: Timestamp) -> bool {
+        parse_body_hash(nonce)
+            .is_some_and(|hash| is_valid_nonce(&self.nonce_key, nonce, &hash, now))
     }
 
     fn create_challenge(
@@ -145,7 +202,11 @@ impl DigestAuthenticator {
         body_hash: Option<digest::Digest>,
     ) -> FdsnError {
         let body_hash = body_hash.filter(|_| self.binds_bodies());
-        let nonce = create_nonce(&self.nonce_key, Timestamp::now(), body_hash);
+        let body_hash = body_hash.as_ref().map_or(&[][..], AsRef::as_ref);
+        let mut nonce = create_nonce(&self.nonce_key, Timestamp::now(), body_hash);
+        if self.gateway.formats().get_active_format() >= FormatVersion::V18 {
+            nonce += &format!("-{}", hex::encode(body_hash));
+        }
         let challenge = format!(
             r#"Digest realm="{REALM}", nonce="{nonce}", qop="auth", algorithm=MD5, stale={is_stale}"#
         );
@@ -156,14 +217,24 @@ impl DigestAuthenticator {
     }
 }
 
-fn create_nonce(
-    key: &hmac::Key,
-    Timestamp(issued_at): Timestamp,
-    body_hash: Option<digest::Digest>,
-) -> String {
-    let mut message = issued_at.to_le_bytes().to_vec();
-    message.extend(body_hash.iter().flat_map(AsRef::as_ref));
+/// `body_hash` is empty unless the challenged request is a POST.
+fn create_nonce(key: &hmac::Key, Timestamp(issued_at): Timestamp, body_hash: &[u8]) -> String {
+    let message = [&issued_at.to_le_bytes(), body_hash].concat();
     format!("{issued_at}-{}", hex::encode(hmac::sign(key, &message)))
+}
+
+/// From [`FormatVersion::V18`], a nonce ends with the hash that its MAC covers.
+fn parse_body_hash(nonce: &str) -> Option<Vec<u8>> {
+    hex::decode(nonce.splitn(3, '-').nth(2)?).ok()
+}
+
+/// Returns whether a client may use `nonce`, with the nonce `count`, for another body than the challenged one.
+fn may_have_another_body(nonce: &str, count: &str) -> bool {
+    parse_body_hash(nonce).is_some_and(|hash| {
+        hash.is_empty()
+            || hash == digest::digest(&digest::SHA256, &[]).as_ref()
+            || count.parse() != Ok(1)
+    })
 }
 
 fn parse_issue_time(nonce: &str) -> Option<Timestamp> {
@@ -174,11 +245,16 @@ fn is_current_nonce(nonce: &str, now: Timestamp) -> bool {
     parse_issue_time(nonce).is_some_and(|time| now.0.abs_diff(time.0) <= NONCE_LIFETIME_MS)
 }
 
-fn is_authentic_nonce(key: &hmac::Key, nonce: &str, body_hash: Option<digest::Digest>) -> bool {
-    parse_issue_time(nonce).is_some_and(|time| {
-        let expected = create_nonce(key, time, body_hash);
-        verify_slices_are_equal(expected.as_bytes(), nonce.as_bytes()).is_ok()
-    })
+fn is_valid_nonce(key: &hmac::Key, nonce: &str, body_hash: &[u8], now: Timestamp) -> bool {
+    let length = nonce
+        .match_indices('-')
+        .nth(1)
+        .map_or(nonce.len(), |(index, _)| index);
+    is_current_nonce(nonce, now)
+        && parse_issue_time(nonce).is_some_and(|time| {
+            let expected = create_nonce(key, time, body_hash);
+            verify_slices_are_equal(expected.as_bytes(), &nonce.as_bytes()[..length]).is_ok()
+        })
 }
 
 fn hash_fields(fields: &[&str]) -> String {
@@ -213,15 +289,15 @@ mod tests {
     #[test]
     fn nonce_expires_and_cannot_be_extended() {
         let key = hmac::Key::new(hmac::HMAC_SHA256, &[1; 32]);
-        let nonce = create_nonce(&key, Timestamp(1), None);
+        let nonce = create_nonce(&key, Timestamp(1), &[]);
         let expiry = Timestamp(2 + NONCE_LIFETIME_MS);
-        assert!(is_current_nonce(&nonce, Timestamp(expiry.0 - 1)));
-        assert!(!is_current_nonce(&nonce, expiry));
-        assert!(is_authentic_nonce(&key, &nonce, None));
-        assert!(!is_authentic_nonce(
+        assert!(is_valid_nonce(&key, &nonce, &[], Timestamp(expiry.0 - 1)));
+        assert!(!is_valid_nonce(&key, &nonce, &[], expiry));
+        assert!(!is_valid_nonce(
             &key,
             &nonce.replacen('1', "9", 1),
-            None
+            &[],
+            expiry
         ));
     }
 }

@@ -22,7 +22,7 @@ use http::header::{CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderValue, StatusCode, Uri};
 use s3s::{Body, HttpRequest, HttpResponse};
 
-use self::digest::DigestAuthenticator;
+use self::digest::{DigestAuthenticator, VerifiedDigest};
 use self::error::FdsnError;
 use self::path::ServicePath;
 use self::request::{Query, receive_body};
@@ -138,17 +138,23 @@ impl FdsnServices {
             );
             update_record(|record| record.set_access_key(key));
         }
-        let (key, nonce) = credentials.unzip();
-        self.run_query(operation, key, nonce, path.get_bucket().as_deref(), request)
-            .await
+        let (key, digest) = credentials.unzip();
+        self.run_query(
+            operation,
+            key,
+            digest,
+            path.get_bucket().as_deref(),
+            request,
+        )
+        .await
     }
 
-    /// `nonce` is that of the digest which has identified `key`.
+    /// `digest` has identified `key`.
     async fn run_query(
         &self,
         operation: Operation,
         key: Option<AccessKey>,
-        nonce: Option<String>,
+        digest: Option<VerifiedDigest>,
         bucket: Option<&str>,
         request: HttpRequest,
     ) -> Result<HttpResponse, FdsnError> {
@@ -157,8 +163,8 @@ impl FdsnServices {
         let http_version = request.version();
         let uri = request.uri().clone();
         let body = receive_body(request, Some(&permit)).await?;
-        if let Some(nonce) = nonce {
-            self.authenticator.check_nonce(&nonce, body.as_deref())?;
+        if let Some(digest) = digest {
+            self.authenticator.check_nonce(&digest, body.as_deref())?;
         }
         let mut query = Query::parse(&uri, body)?;
         let no_data_status = query.take_choice(

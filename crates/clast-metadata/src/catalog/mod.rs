@@ -7,6 +7,7 @@ pub(crate) mod chunk_ref;
 pub(crate) mod confirmations;
 pub(crate) mod copy_index;
 pub(crate) mod corrections;
+pub(crate) mod digest_claims;
 pub(crate) mod fenced_ranges;
 pub(crate) mod listing;
 pub(crate) mod manifests;
@@ -31,6 +32,7 @@ use backfill::{AdvanceBackfill, CountKeys, GetBackfillPage, GetBackfillState, Re
 use confirmations::ConfirmKey;
 use copy_index::ListVolumeCopies;
 use corrections::ListCorrectedKeys;
+use digest_claims::ClaimDigest;
 use fenced_ranges::FenceRanges;
 use listing::{ListObjects, ListUploads};
 use manifests::GetManifest;
@@ -72,6 +74,7 @@ crate::request::define_machine! {
         RemoveUnreferencedChunks,
         SetExclusion,
         RaiseFinalTime,
+        ClaimDigest,
         ReserveKey,
         ReserveChange,
         PublishKey,

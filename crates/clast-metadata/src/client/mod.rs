@@ -5,6 +5,7 @@ mod backfill;
 mod catalog;
 mod cluster;
 mod corrections;
+mod digest_claims;
 mod final_time;
 mod health;
 mod integrity;
