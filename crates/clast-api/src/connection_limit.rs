@@ -10,6 +10,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use tokio_util::sync::CancellationToken;
 
+/// The replaced connections that may still be open, as for the end of a response.
+pub(crate) const MAX_REPLACED_COUNT: usize = 128;
+
 /// The connections that one endpoint serves.
 pub(crate) struct ConnectionLimit {
     max_count: usize,
@@ -21,6 +24,8 @@ struct ConnectionTable {
     /// By address, and then in the order of admission. No inner map is empty.
     connections: HashMap<IpAddr, BTreeMap<u64, Arc<ConnectionState>>>,
     count: usize,
+    /// The open connections that have left `connections`.
+    replaced_count: usize,
     next_id: u64,
 }
 
@@ -69,8 +74,12 @@ impl ConnectionLimit {
     ) -> Option<ConnectionPermit> {
         let mut table = self.lock_table();
         if table.count >= self.max_count {
+            if table.replaced_count >= MAX_REPLACED_COUNT {
+                return None;
+            }
             let (other, id) = table.find_replaceable_connection(address)?;
             table.remove_connection(other, id)?.closure.cancel();
+            table.replaced_count += 1;
         }
         let has_request = AtomicBool::new(false);
         let (id, state) = (
@@ -129,9 +138,10 @@ impl ConnectionPermit {
 
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
-        self.limit
-            .lock_table()
-            .remove_connection(self.address, self.id);
+        let mut table = self.limit.lock_table();
+        if table.remove_connection(self.address, self.id).is_none() {
+            table.replaced_count -= 1;
+        }
     }
 }
 
@@ -171,6 +181,20 @@ mod tests {
         assert_eq!(closures, [false, true, true, false]);
         drop(permits);
         assert_eq!(limit.lock_table().count, 2);
+    }
+
+    #[test]
+    fn replaced_connections_that_stay_open_are_limited() {
+        let limit = ConnectionLimit::new(4 * MAX_REPLACED_COUNT);
+        let admit_connection = |host: u8| {
+            limit.try_admit_connection([10, 0, 0, host].into(), CancellationToken::new())
+        };
+        let admit_all = |host| Vec::from_iter(std::iter::from_fn(|| admit_connection(host)));
+        let mut permits = admit_all(1);
+        let other_permits = admit_all(2);
+        assert_eq!(other_permits.len(), MAX_REPLACED_COUNT);
+        permits.remove(0);
+        assert_eq!(admit_all(2).len(), 1);
     }
 
     #[test]

@@ -26,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::accounting::{AccessLog, MeteredBody, RequestRecord, track_requests, update_record};
-use crate::connection_limit::{ConnectionLimit, ConnectionPermit};
+use crate::connection_limit::{ConnectionLimit, ConnectionPermit, MAX_REPLACED_COUNT};
 use crate::cors::{self, CorsPolicy};
 use crate::request_id::RequestId;
 use crate::router::{Endpoint, Router, find_service};
@@ -73,7 +73,7 @@ impl HttpServer {
         shutdown: &CancellationToken,
     ) {
         let socket_permits = Arc::new(Semaphore::new(
-            self.max_connection_count + MAX_REFUSAL_COUNT,
+            self.max_connection_count + MAX_REPLACED_COUNT + MAX_REFUSAL_COUNT,
         ));
         let limit = ConnectionLimit::new(self.max_connection_count);
         let (connections, abort) = (TaskTracker::new(), CancellationToken::new());
