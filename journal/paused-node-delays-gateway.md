@@ -5,4 +5,4 @@ Found by an independent tester (a model). While one node was paused, the first r
 
 Once all but `tolerance` nodes of the node table have answered, the first round now waits only 0.5 s for the others. They count as absent, and the next round lists them with the full timeout.
 
-`test_paused_node_does_not_delay_a_restarted_gateway` was an expected failure before. It now repeats the restart until one is faster than the timeout, because a busy machine can slow any single one.
+`test_paused_node_does_not_delay_a_restarted_gateway` was an expected failure before. It now repeats the restart until two in a row are faster than the timeout, because a busy machine can slow any single one.

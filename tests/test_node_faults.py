@@ -124,4 +124,7 @@ def test_paused_node_does_not_delay_a_restarted_gateway(start_small_cluster):
             finally:
                 os.kill(pid, signal.SIGCONT)
 
-        wait_until(lambda: measure_first_read() < LISTING_TIMEOUT_SECONDS, "a first read is prompt")
+        wait_until(
+            lambda: all(measure_first_read() < LISTING_TIMEOUT_SECONDS for _ in range(2)),
+            "the first reads of two consecutive starts are prompt",
+        )
