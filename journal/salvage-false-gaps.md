@@ -12,5 +12,6 @@ For a gap that the volume table does not show, each holder reads one record.
 
 `test_salvage_lists_no_gap_for_holders_that_only_its_gateway_cannot_reach` in `tests/test_write_races.py` shows it. It was an expected failure before the fix.
 
-The same tester showed that a salvage through a gateway of an earlier release saves nothing of a file with a gap, because that gateway lacks the resource. This stays open, and has no test in the suite.
-Such a gateway gives the same 503 for a lost block and for holders that it cannot reach, so a fallback would list false gaps again. The error now says that the gateway needs this release.
+The same tester showed that a salvage through a gateway of an earlier release saved nothing of a file with a gap, because that gateway lacks the resource. It gives the same 503 for a lost block and for holders
+that it cannot reach. Through such a gateway only, two failed reads now make a gap, as in its own release, and the command warns that the gaps may be intact. It still exits with 1 and replaces no nonempty file.
+`test_salvage_saves_the_rest_through_a_gateway_without_loss_reports` in `tests/test_salvage.py` failed without that fix.

@@ -133,11 +133,15 @@ def test_hangup_leaves_no_partial_download(
 
 
 def test_put_refuses_the_file_of_a_killed_download(cluster, client, bucket, tmp_path):
-    write_files(tmp_path, {".clast-a1B2c3": "partial", ".clast-config": "notes"})
+    unfinished = {".clast-a1B2c3": "partial", ".clast-qwerty": "x" * 8192}
+    unfinished[".clast-asdfgh"] = "\0" * 16 * MIB + "last part"
+    ordinary = {".clast-config": "notes", ".clast-ignore": "", ".clast-notes": "x" * 8192}
+    ordinary[".clast-notes2.txt"] = "notes"
+    write_files(tmp_path, unfinished | ordinary)
     result = cluster.run_command("put", tmp_path, f"s3://{bucket}/")
     assert result.returncode == 1
-    assert "unfinished download" in result.stderr
-    assert list_keys(client, bucket) == [".clast-config"]
+    assert result.stderr.count("unfinished download") == len(unfinished)
+    assert list_keys(client, bucket) == sorted(ordinary)
 
 
 def test_put_excludes_a_source_file_that_matches(cluster, client, bucket, tmp_path):

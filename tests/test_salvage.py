@@ -7,7 +7,7 @@ from obspy import UTCDateTime
 
 from support.cluster import COMMAND_TIMEOUT_SECONDS, wait_until
 from support.proxy import start_proxied_command
-from support.records import FILE_DATA, collect_new_records, corrupt_records
+from support.records import ATTACHMENT, FILE_DATA, collect_new_records, corrupt_records
 from support.s3 import MIB, generate_bytes, read_object
 from support.waveforms import Archive, generate_samples
 
@@ -89,3 +89,49 @@ def test_salvage_lists_no_gap_in_the_copy_of_a_restored_key(cluster, client, buc
         output = process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)
     assert (process.returncode, len(interrupted_requests)) == (0, 2), output
     assert path.read_bytes() == data
+
+
+def test_salvage_saves_the_rest_through_a_gateway_without_loss_reports(
+    cluster, client, bucket, tmp_path
+):
+    data, path = bytearray(generate_bytes(MIB, 1)), tmp_path / "day"
+    with collect_new_records(cluster) as records:
+        client.put_object(Bucket=bucket, Key="day", Body=bytes(data))
+    data_records = [record for record in records if record.kind == FILE_DATA]
+    corrupt_records(cluster, data_records, range(1, SLOT_COUNT))
+
+    def replace_report(message: bytes) -> bytes:
+        """Answer as the releases before the resource `loss` do."""
+        if b'"is_lost"' not in message:
+            return message
+        assert message.startswith(b"HTTP/1.1 200")
+        body = b'{"code": "NoSuchResource", "message": "the admin API has no resource"}'
+        return b"HTTP/1.1 404 Not Found\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body)
+
+    arguments = ["get", "--salvage", "--json", f"s3://{bucket}/day", path]
+    with start_proxied_command(cluster, replace_report, *arguments) as process:
+        output, errors = process.communicate(timeout=COMMAND_TIMEOUT_SECONDS)
+    assert (process.returncode, errors.count("cannot confirm a loss")) == (1, 1), errors
+    [incomplete_file] = json.loads(output)["incomplete_files"]
+    for gap in incomplete_file["gaps"]:
+        data[gap["start"] : gap["end"]] = bytes(gap["end"] - gap["start"])
+    assert path.read_bytes() == data != bytes(len(data))
+
+
+@pytest.mark.parametrize("has_changed", [False, True])
+def test_put_supersede_restores_or_replaces_a_file_with_a_lost_index(
+    cluster, tmp_path, has_changed
+):
+    """So many channels put the index into chunks of its own."""
+    archive, path = Archive(cluster, f"2{has_changed:d}"), tmp_path / "day"
+    samples = generate_samples(10, has_changed)
+    records = [archive.pack_records(0, samples, f"{index:03}..HHZ")[0] for index in range(500)]
+    with collect_new_records(cluster) as stored_records:
+        archive.store_file("day", records[:-1])
+    index_records = [record for record in stored_records if record.kind == ATTACHMENT]
+    corrupt_records(cluster, index_records, range(SLOT_COUNT))
+    assert archive.get_index_report("day") is None
+
+    path.write_bytes(b"".join(records if has_changed else records[:-1]))
+    archive.get_report("put", "--supersede", path, f"s3://{archive.bucket}/")
+    assert archive.fetch_records() == path.read_bytes()

@@ -125,9 +125,9 @@ def test_salvage_lists_no_gap_for_holders_that_only_its_gateway_cannot_reach(
         time.sleep(FAULT_RELOAD_SECONDS)
         results.append(cluster.run_command("get", "--salvage", "--json", url, tmp_path / "file"))
         cluster.set_faults("gateway-0", {})
-        return (tmp_path / "file").exists() or "holder" in results[-1].stderr
+        return (tmp_path / "file").exists() or "cannot read the chunk" in results[-1].stderr
 
-    wait_until(run_salvage, "the salvage saves the file or names the unreachable holders")
+    wait_until(run_salvage, "the salvage saves the file or fails to read its chunk")
     assert read_object(other_client, bucket, "key") == data
     report = json.loads(results[-1].stdout)
     assert "incomplete_files" not in report

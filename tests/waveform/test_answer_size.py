@@ -3,7 +3,6 @@
 import struct
 
 import numpy as np
-import pytest
 import requests
 from obspy import UTCDateTime
 
@@ -22,13 +21,21 @@ def build_long_record(network: str) -> bytes:
     return record.ljust(1 << RECORD_LENGTH_EXPONENT, b"\0")
 
 
+def query_windows(archive, window_count: int) -> requests.Response:
+    start_times = [UTCDateTime(2024, 1, 1) + 5 * index for index in range(window_count)]
+    body = "".join(f"{archive.network} STA -- HHZ {time} {time + 1}\n" for time in start_times)
+    return archive.send_request("dataselect/1/queryauth", data=body, stream=True)
+
+
 def test_record_that_is_trimmed_to_many_windows_does_not_exceed_the_limit(archive):
     record = build_long_record(archive.network)
     archive.s3_client.put_object(Bucket=archive.bucket, Key="key", Body=record)
-    start_times = [UTCDateTime(2024, 1, 1) + 5 * index for index in range(WINDOW_COUNT)]
-    body = "".join(f"{archive.network} STA -- HHZ {time} {time + 1}\n" for time in start_times)
-    response = archive.send_request("dataselect/1/queryauth", data=body, stream=True)
-    lengths = []
-    with pytest.raises(requests.exceptions.ChunkedEncodingError):
-        lengths.extend(map(len, response.iter_content(len(record))))
-    assert MAX_ANSWER_LENGTH // 2 < sum(lengths) <= MAX_ANSWER_LENGTH
+    with query_windows(archive, WINDOW_COUNT) as response:
+        assert response.status_code == 413
+
+
+def test_answer_with_many_windows_below_the_limit_is_complete(archive):
+    record, window_count = build_long_record(archive.network), 700
+    archive.s3_client.put_object(Bucket=archive.bucket, Key="key", Body=record)
+    response = query_windows(archive, window_count)
+    assert sum(map(len, response.iter_content(len(record)))) == window_count * len(record)

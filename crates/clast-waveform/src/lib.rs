@@ -13,12 +13,14 @@
 //! | `sections` | Loads their manifests and the indices of their channels |
 //! | `read_queue` | Limits the disk requests of large queries |
 //! | `plan`, `batch`, `records`, `merge` | Choose the blocks, combine them into reads, and merge their records |
+//! | `answer_length` | Limits the length of an answer after trimming and conversion |
 //! | `availability` | Lists the times that have samples |
 //!
 //! A file's rows are inserted with its manifest, and a search is a linearizable read of every
 //! catalog shard. Every failure after that fails the query, so no answer omits an acknowledged file.
 
 mod admission;
+mod answer_length;
 mod attachment;
 mod availability;
 mod batch;
@@ -54,11 +56,13 @@ pub use self::attachment::{derive_rows, read_directory};
 pub use self::availability::AvailableSpan;
 pub use self::indexer::WaveformIndexer;
 pub use self::marks::{BUCKET_PATH_PREFIX, MarkCommand, MarkReport, format_base_path};
-pub use self::merge::{RecordRun, RecordSource};
+pub use self::merge::{RecordRun, RecordSource, RecordStream};
 pub use self::plan::RecordOptions;
-pub use self::records::RecordStream;
+pub use self::records::STREAM_ERROR_MARKER;
 pub use self::reindex::ReindexOutcome;
-pub use self::report::{ChannelReport, ExclusionCommand, IndexReport, SkippedReport};
+pub use self::report::{
+    ChannelReport, CorrectionReport, ExclusionCommand, IndexReport, SkippedReport,
+};
 pub use self::search::{Search, Selector};
 
 /// Answers time queries, and holds the limits and caches that they share.

@@ -11,6 +11,7 @@ use std::vec;
 
 use bytes::Bytes;
 use clast_mseed::{Interval, Record, Time, convert_to_version2, trim_record};
+use futures::stream::BoxStream;
 
 use crate::plan::{PlannedFiles, RecordFilter};
 use crate::{QueryPermit, RecordOptions, WaveformError};
@@ -22,6 +23,9 @@ const UNRESERVED_PENDING_BYTES: usize = 1 << 20;
 /// A run ends with the record that reaches this length.
 const RUN_LENGTH: usize = 256 << 10;
 const SEQUENCE_NUMBER_LENGTH: usize = 6;
+
+/// Nonempty runs of whole records. The answer is incomplete if an item is an error.
+pub type RecordStream = BoxStream<'static, Result<RecordRun, WaveformError>>;
 
 /// Consecutive whole records of an answer.
 pub struct RecordRun {

@@ -7,13 +7,14 @@ use clast_common::task::start_task;
 use clast_mseed::split_block;
 use clast_objects::ObjectError;
 use futures::future::BoxFuture;
-use futures::stream::{BoxStream, FuturesOrdered};
+use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::answer_length::{check_length, limit_length};
 use crate::batch::{BlockRead, MAX_BATCH_BYTES, RangeRead, list_batches};
-use crate::merge::{BlockRecords, Merger, RecordRun, SelectedRecord};
-use crate::plan::{ChannelPlan, LeapSecond, MAX_SELECTED_BYTES, PlannedBlock, PlannedFiles};
+use crate::merge::{BlockRecords, Merger, RecordStream, SelectedRecord};
+use crate::plan::{ChannelPlan, LeapSecond, PlannedBlock, PlannedFiles};
 use crate::planned_file::PlannedFile;
 use crate::read_queue::ReadMode;
 use crate::{QueryPermit, RecordOptions, Search, WaveformError, Waveforms};
@@ -28,8 +29,8 @@ const MAX_CONCURRENT_READS: usize = 32;
 /// The estimated memory of a planned channel or file, without its blocks.
 const PLAN_ENTRY_BYTES: usize = 768;
 
-/// Nonempty runs of whole records. The answer is incomplete if an item is an error.
-pub type RecordStream = BoxStream<'static, Result<RecordRun, WaveformError>>;
+/// Precedes the message at the end of an aborted response that a repetition could not complete either.
+pub const STREAM_ERROR_MARKER: &str = "\n#STREAMERROR# ";
 
 type BatchResult = Result<Vec<BlockRecords>, WaveformError>;
 
@@ -58,7 +59,8 @@ impl Waveforms {
                 stream_records(vec![plan.clone()]).try_next().await?;
             }
         }
-        Ok(limit_length(stream_records(plans), MAX_SELECTED_BYTES))
+        check_length(&plans, &stream_records).await?;
+        Ok(limit_length(stream_records(plans)))
     }
 
     fn stream_records(
@@ -102,18 +104,6 @@ impl Waveforms {
         });
         records.boxed()
     }
-}
-
-/// Makes `records` fail beyond `max_length` bytes. A plan knows only their stored length, which
-/// trimming to many windows and conversion can multiply.
-fn limit_length(records: RecordStream, max_length: u64) -> RecordStream {
-    let mut length = 0;
-    let limited = records.map(move |run| {
-        let run = run?;
-        length += run.bytes.len() as u64;
-        WaveformError::check_limit(length, max_length, "bytes").map(|()| run)
-    });
-    limited.boxed()
 }
 
 /// Returns the memory of a plan, of its batches in progress and of the one that is being sent.

@@ -13,17 +13,9 @@ use crate::attachment::{convert_format_error, read_directory};
 pub struct IndexReport {
     /// The version of the parsing rules, if the file has an index.
     pub index_version: Option<u8>,
-    /// Whether the file is hidden from time queries.
-    pub excluded: bool,
-    /// The key that replaces the file in time queries.
-    #[serde(default)]
-    pub superseded_by: Option<String>,
-    /// Whether the file is closed to all reads.
-    #[serde(default)]
-    pub withdrawn: bool,
-    /// The recorded changes of these three fields, oldest first.
-    #[serde(default)]
-    pub corrections: Vec<Correction>,
+    /// Where the file is served.
+    #[serde(flatten)]
+    pub state: CorrectionReport,
     /// The number of valid miniSEED records.
     pub record_count: u64,
     /// Their total length.
@@ -36,6 +28,22 @@ pub struct IndexReport {
     pub channels: Vec<ChannelReport>,
     /// The first ranges that were not indexed.
     pub skipped: Vec<SkippedReport>,
+}
+
+/// The part of an [`IndexReport`] that needs only the catalog.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CorrectionReport {
+    /// Whether the file is hidden from time queries.
+    pub excluded: bool,
+    /// The key that replaces the file in time queries.
+    #[serde(default)]
+    pub superseded_by: Option<String>,
+    /// Whether the file is closed to all reads.
+    #[serde(default)]
+    pub withdrawn: bool,
+    /// The recorded changes of these three fields, oldest first.
+    #[serde(default)]
+    pub corrections: Vec<Correction>,
 }
 
 /// The samples of one channel and quality in a file.
@@ -74,6 +82,21 @@ pub struct ExclusionCommand {
 }
 
 impl Waveforms {
+    /// Reports the corrections of the key of `manifest`, even if its index is unreadable.
+    pub async fn describe_corrections(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<CorrectionReport, ObjectError> {
+        let Manifest { bucket, key, .. } = manifest;
+        let exclusion = self.cluster.metadata.get_exclusion(bucket, key).await?;
+        Ok(CorrectionReport {
+            excluded: exclusion.is_excluded,
+            superseded_by: exclusion.get_successor().map(str::to_owned),
+            withdrawn: self.objects.is_withdrawn(bucket, key),
+            corrections: exclusion.history,
+        })
+    }
+
     /// Summarizes the time index of `manifest`.
     pub async fn describe_index(&self, manifest: &Manifest) -> Result<IndexReport, ObjectError> {
         let directory = read_directory(&self.reader, manifest).await?;
@@ -90,17 +113,9 @@ impl Waveforms {
             summary: FileIndex::from_unrecognized(manifest.size).summary,
             entries: Vec::new(),
         });
-        let exclusion = self
-            .cluster
-            .metadata
-            .get_exclusion(&manifest.bucket, &manifest.key)
-            .await?;
         Ok(IndexReport {
             index_version,
-            excluded: exclusion.is_excluded,
-            superseded_by: exclusion.get_successor().map(str::to_owned),
-            withdrawn: self.objects.is_withdrawn(&manifest.bucket, &manifest.key),
-            corrections: exclusion.history,
+            state: self.describe_corrections(manifest).await?,
             record_count: summary.record_count,
             indexed_bytes: summary.record_bytes,
             skipped_bytes: manifest.size - summary.record_bytes,

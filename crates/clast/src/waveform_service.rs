@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use clast_client::{Client, ClientError};
 use clast_metadata::WaveformMark;
-use clast_waveform::{IndexReport, MarkReport, format_base_path};
+use clast_waveform::{CorrectionReport, IndexReport, MarkReport, format_base_path};
 use serde::Serialize;
 use tokio::sync::OnceCell;
 
@@ -121,5 +121,18 @@ impl UnservedDetector {
 
 pub async fn fetch_index(client: &Client, url: &ObjectUrl) -> Result<IndexReport, ClientError> {
     let query = [("bucket", &*url.bucket), ("key", &url.key)];
+    client.get_report("waveforms/index", &query).await
+}
+
+/// A gateway of an earlier release ignores `only`, and so needs a readable index.
+pub async fn fetch_corrections(
+    client: &Client,
+    url: &ObjectUrl,
+) -> Result<CorrectionReport, ClientError> {
+    let query = [
+        ("bucket", &*url.bucket),
+        ("key", &url.key),
+        ("only", "corrections"),
+    ];
     client.get_report("waveforms/index", &query).await
 }

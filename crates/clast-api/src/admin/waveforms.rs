@@ -62,8 +62,16 @@ pub(super) async fn set_mark(request: &AdminRequest<'_>) -> S3Result<HttpRespons
 
 pub(super) async fn describe_index(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let manifest = find_manifest(request).await?;
-    let report = request.gateway.waveforms().describe_index(&manifest).await;
-    encode_report(&report.map_s3_error()?)
+    let waveforms = request.gateway.waveforms();
+    if request.find_parameter("only").as_deref() == Some("corrections") {
+        return encode_report(
+            &waveforms
+                .describe_corrections(&manifest)
+                .await
+                .map_s3_error()?,
+        );
+    }
+    encode_report(&waveforms.describe_index(&manifest).await.map_s3_error()?)
 }
 
 pub(super) async fn rebuild_index(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {

@@ -7,12 +7,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use clast_gateway::Gateway;
-use clast_waveform::{QueryPermit, RecordOptions, RecordSource, RecordStream, Search};
-use futures::{StreamExt, TryStreamExt, stream};
+use clast_waveform::{
+    QueryPermit, RecordOptions, RecordSource, RecordStream, STREAM_ERROR_MARKER, Search,
+    WaveformError,
+};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use http::Version;
 use http_body::Frame;
 use http_body_util::StreamBody;
 use s3s::{Body, HttpResponse};
+use tokio::sync::oneshot;
 
 use super::create_response;
 use super::error::FdsnError;
@@ -79,7 +83,27 @@ fn stream_records(
     let frames = stream::iter(first_runs)
         .map(Ok)
         .chain(later_records)
-        .map_ok(move |bytes| Frame::data(attach_permit(bytes, permit.clone())))
-        .inspect_err(|error| tracing::warn!(%error, "aborting a dataselect response"));
-    Body::http_body_unsync(StreamBody::new(frames))
+        .flat_map(move |result| match result {
+            Ok(bytes) => stream::iter([Ok(attach_permit(bytes, permit.clone()))]).left_stream(),
+            Err(error) => abort_response(error).right_stream(),
+        });
+    Body::http_body_unsync(StreamBody::new(frames.map_ok(Frame::data)))
+}
+
+/// Ends with `error`. Its message comes first if the client must change the query.
+fn abort_response(error: WaveformError) -> impl Stream<Item = Result<Bytes, WaveformError>> {
+    tracing::warn!(%error, "aborting a dataselect response");
+    let (sender, receiver) = oneshot::channel::<()>();
+    let message = matches!(
+        error,
+        WaveformError::Unconvertible { .. } | WaveformError::TooLarge { .. }
+    )
+    .then(|| {
+        Ok(attach_permit(
+            format!("{STREAM_ERROR_MARKER}{error}\n"),
+            sender,
+        ))
+    });
+    // The connection discards its unsent bytes at an error.
+    stream::iter(message).chain(receiver.map(|_| Err(error)).into_stream())
 }

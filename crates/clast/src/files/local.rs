@@ -7,7 +7,7 @@ use clap::Args;
 use walkdir::{DirEntry, WalkDir};
 use wildmatch::WildMatch;
 
-use super::output_file::is_temporary_name;
+use super::output_file::is_temporary_file;
 use super::transfer::FileTransfer;
 use crate::object_url::ObjectUrl;
 
@@ -102,8 +102,9 @@ fn plan_file(
         "{:?} is not a regular file",
         entry.path()
     );
+    let size = entry.metadata()?.len();
     ensure!(
-        entry.depth() == 0 || !is_temporary_name(entry.file_name()),
+        entry.depth() == 0 || !is_temporary_file(entry.file_name(), size),
         "{:?} has the name of an unfinished download; delete it, exclude it, or name it by itself",
         entry.path()
     );
@@ -120,7 +121,7 @@ fn plan_file(
     };
     Ok(FileTransfer {
         url,
-        range: 0..entry.metadata()?.len(),
+        range: 0..size,
         path: entry.into_path(),
     })
 }

@@ -11,8 +11,11 @@ use clast_common::file::sync_directory;
 use rustix::fs::{PROC_SUPER_MAGIC, statfs};
 use tempfile::NamedTempFile;
 
+use super::transfer::PART_SIZE;
+
 const TEMPORARY_PREFIX: &str = ".clast-";
 const SUFFIX_LENGTH: usize = 6;
+const MIN_PAGE_SIZE: u64 = 4096;
 /// As many as Linux follows.
 const MAX_LINK_COUNT: usize = 40;
 
@@ -106,15 +109,19 @@ impl OutputFile {
     }
 }
 
-/// Returns whether `name` has the form of the temporary name of an [`OutputFile`].
-pub(super) fn is_temporary_name(name: &OsStr) -> bool {
+/// Returns whether a file with `name` and `size` can be an unfinished [`OutputFile`].
+///
+/// Earlier releases also drew suffixes that look like words. A file of theirs that lacks bytes has more
+/// than one part, or ends with a whole page of an interrupted write.
+pub(super) fn is_temporary_file(name: &OsStr, size: u64) -> bool {
+    let has_partial_size = size > PART_SIZE || size > 0 && size.is_multiple_of(MIN_PAGE_SIZE);
     let suffix = name
         .as_encoded_bytes()
         .strip_prefix(TEMPORARY_PREFIX.as_bytes());
     suffix.is_some_and(|suffix| {
         suffix.len() == SUFFIX_LENGTH
             && suffix.iter().all(u8::is_ascii_alphanumeric)
-            && !suffix.iter().all(u8::is_ascii_lowercase)
+            && (has_partial_size || !suffix.iter().all(u8::is_ascii_lowercase))
     })
 }
 

@@ -4,6 +4,7 @@
 //! found yet.
 
 use std::ops::Range;
+use std::sync::Once;
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -35,6 +36,7 @@ pub(super) struct Salvager<'a> {
     probe_client: &'a Client,
     url: &'a ObjectUrl,
     stat: OnceCell<StatReport>,
+    unconfirmed_gap_warning: Once,
 }
 
 impl<'a> Salvager<'a> {
@@ -44,6 +46,7 @@ impl<'a> Salvager<'a> {
             probe_client,
             url,
             stat: OnceCell::new(),
+            unconfirmed_gap_warning: Once::new(),
         }
     }
 
@@ -69,6 +72,7 @@ impl<'a> Salvager<'a> {
     }
 
     /// A gap needs a failed read, and the gateway's evidence that no other one could supply `block`.
+    /// A gateway of an earlier release has none, so its two failed reads make an unconfirmed gap.
     async fn read_block(&self, block: Range<u64>) -> anyhow::Result<Extent> {
         let ObjectUrl { bucket, key } = self.url;
         let read_with_client =
@@ -83,10 +87,21 @@ impl<'a> Salvager<'a> {
             result = read_with_client(self.client).await;
         }
         if result.as_ref().is_err_and(is_unavailable) {
-            if self.is_lost(block.start).await? {
+            let is_lost = self.is_lost(block.start).await?;
+            if is_lost == Some(true) {
                 return Ok((block, None));
             }
             result = read_with_client(self.probe_client).await;
+            if is_lost.is_none() && result.as_ref().is_err_and(is_unavailable) {
+                self.unconfirmed_gap_warning.call_once(|| {
+                    eprintln!(
+                        "warning: the gaps of {} may be intact, because this gateway is of an earlier \
+                         release and cannot confirm a loss; repeat the command with an upgraded one",
+                        self.url
+                    );
+                });
+                return Ok((block, None));
+            }
         }
         let bytes = result.with_context(|| {
             format!(
@@ -99,18 +114,22 @@ impl<'a> Salvager<'a> {
         Ok((block, Some(bytes)))
     }
 
-    async fn is_lost(&self, offset: u64) -> anyhow::Result<bool> {
+    /// Returns `None` if the gateway is of a release without that report.
+    async fn is_lost(&self, offset: u64) -> anyhow::Result<Option<bool>> {
         let (ObjectUrl { bucket, key }, offset) = (self.url, offset.to_string());
         let parameters = [("bucket", &**bucket), ("key", key), ("offset", &offset)];
         let report = self
             .client
             .get_report::<LossReport>("loss", &parameters)
             .await;
-        Ok(report
-            .context(
-                "the gateway cannot tell which bytes are lost; it needs a quorum and this release",
-            )?
-            .is_lost)
+        if let Err(ClientError::Status { code, .. }) = &report
+            && code == "NoSuchResource"
+        {
+            return Ok(None);
+        }
+        let report =
+            report.context("the gateway cannot tell which bytes are lost; it needs a quorum")?;
+        Ok(Some(report.is_lost))
     }
 }
 

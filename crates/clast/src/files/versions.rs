@@ -11,13 +11,13 @@ use anyhow::{bail, ensure};
 use clast_client::Client;
 use clast_gateway::status::StatReport;
 use clast_metadata::CorrectionAction;
-use clast_waveform::IndexReport;
+use clast_waveform::CorrectionReport;
 
 use super::content_hash::has_same_content;
 use super::coverage::Coverage;
 use super::transfer::FileTransfer;
 use crate::object_url::ObjectUrl;
-use crate::waveform_service::fetch_index;
+use crate::waveform_service::{fetch_corrections, fetch_index};
 
 /// Marks a version from its upload on, because its supersession may be refused or interrupted. The
 /// value is the `N` of `KEY#N`.
@@ -41,20 +41,20 @@ pub(super) struct VersionPlan {
 struct Version {
     url: ObjectUrl,
     stat: StatReport,
-    index: IndexReport,
+    state: CorrectionReport,
 }
 
 impl Version {
     /// Yields every key that has ever superseded this one.
     fn iter_successors(&self) -> impl Iterator<Item = &str> {
-        (self.index.corrections.iter()).filter_map(|correction| match &correction.action {
+        (self.state.corrections.iter()).filter_map(|correction| match &correction.action {
             CorrectionAction::Supersede(key) => Some(key.as_str()),
             _ => None,
         })
     }
 
     fn is_hidden(&self) -> bool {
-        self.index.excluded || self.index.superseded_by.is_some()
+        self.state.excluded || self.state.superseded_by.is_some()
     }
 }
 
@@ -110,9 +110,9 @@ impl Versions<'_> {
                 key,
             };
             let stat = url.fetch_stat(self.client).await?;
-            let index = fetch_index(self.client, &url).await?;
-            ensure!(!index.withdrawn, "the version {url} is withdrawn");
-            let version = Version { url, stat, index };
+            let state = fetch_corrections(self.client, &url).await?;
+            ensure!(!state.withdrawn, "the version {url} is withdrawn");
+            let version = Version { url, stat, state };
             keys.extend(version.iter_successors().map(str::to_owned));
             self.entries.push(version);
         }
@@ -201,15 +201,19 @@ impl Versions<'_> {
         if format_local_version(file, number).exists() {
             return Ok(false);
         }
-        let index = fetch_index(self.client, &self.format_url(number)).await?;
-        if index.withdrawn || index.excluded || index.channels.is_empty() {
+        let url = self.format_url(number);
+        let state = fetch_corrections(self.client, &url).await?;
+        if state.withdrawn || state.excluded {
             return Ok(false);
         }
-        let coverage = Coverage::from_report(&index)?;
-        Ok(
-            coverage.overlaps(&Coverage::from_report(&predecessor.index)?)
-                || coverage.overlaps(&Coverage::read_file(&file.path).await?),
-        )
+        let coverage = Coverage::from_report(&fetch_index(self.client, &url).await?)?;
+        // The new version may be the replacement of a lost predecessor.
+        if let Ok(index) = fetch_index(self.client, &predecessor.url).await
+            && coverage.overlaps(&Coverage::from_report(&index)?)
+        {
+            return Ok(true);
+        }
+        Ok(coverage.overlaps(&Coverage::read_file(&file.path).await?))
     }
 
     /// Returns whether recorded supersessions lead from the key `start` to `end`, or they are equal.
@@ -242,8 +246,8 @@ impl Versions<'_> {
             return Ok(Vec::new());
         }
         let mut urls = Vec::new();
-        for Version { url, index, .. } in &self.entries {
-            if index.superseded_by.is_none()
+        for Version { url, state, .. } in &self.entries {
+            if state.superseded_by.is_none()
                 && !self.has_path(&url.key, key)
                 && !self.has_path(key, &url.key)
                 && !self.is_later_branch(&url.key, key)

@@ -6,22 +6,24 @@ mod reindex;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use clast_client::Request;
 use clast_metadata::CorrectionAction;
-use clast_waveform::{ExclusionCommand, IndexReport};
+use clast_waveform::{ExclusionCommand, IndexReport, STREAM_ERROR_MARKER};
 use http::Method;
 use serde::Serialize;
 
 use crate::files::{OutputFile, SupersedeArguments};
 use crate::object_url::ObjectUrl;
 use crate::operator::parse_bucket;
-use crate::output::{Report, ReportArguments};
+use crate::output::{Report, ReportArguments, escape_controls};
 
 /// The text form of `stat` lists at most this many channels, and as many skipped ranges.
 const MAX_LISTED_COUNT: usize = 20;
+/// The end of an aborted response that is searched for its cause.
+const MAX_STREAM_ERROR_LENGTH: usize = 4 << 10;
 
 #[derive(Subcommand)]
 pub enum WaveformCommand {
@@ -132,13 +134,20 @@ impl GetArguments {
         let describe_write = || format!("cannot write {}", self.file.display());
         let file = OutputFile::create(&self.file).with_context(describe_write)?;
         let mut output = BufWriter::new(file.as_file());
-        let mut written = Ok(0);
+        let (mut written, mut tail) = (Ok(0), Vec::new());
         let write_bytes = |bytes: &[u8]| {
+            tail.extend(&bytes[bytes.len().saturating_sub(MAX_STREAM_ERROR_LENGTH)..]);
+            tail.drain(..tail.len().saturating_sub(MAX_STREAM_ERROR_LENGTH));
             if let Ok(size) = written {
                 written = output.write_all(bytes).map(|()| size + bytes.len() as u64);
             }
         };
-        client.stream_response(&request, write_bytes).await?;
+        if let Err(error) = client.stream_response(&request, write_bytes).await {
+            match String::from_utf8_lossy(&tail).rsplit_once(STREAM_ERROR_MARKER) {
+                Some((_, message)) => bail!("{}", escape_controls(message.trim_end())),
+                None => return Err(error.into()),
+            }
+        }
         let size = written.with_context(describe_write)?;
         ensure!(
             size > 0,
@@ -198,7 +207,7 @@ impl Report for ExclusionCommand {
 
 impl Report for IndexReport {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
-        let state = if self.excluded {
+        let state = if self.state.excluded {
             "; excluded from time queries"
         } else {
             ""
@@ -208,10 +217,10 @@ impl Report for IndexReport {
             "Time index\t{} miniSEED records in {} bytes{state}",
             self.record_count, self.indexed_bytes
         )?;
-        if self.withdrawn {
+        if self.state.withdrawn {
             writeln!(output, "State\twithdrawn")?;
         }
-        for correction in &self.corrections {
+        for correction in &self.state.corrections {
             let action = match &correction.action {
                 CorrectionAction::Exclude => "excluded".to_owned(),
                 CorrectionAction::Supersede(key) => format!("superseded by {key:?}"),
