@@ -301,13 +301,15 @@ pub(crate) fn is_committed(volume: &Volume, chunk: &ChunkRef) -> bool {
 }
 
 /// Returns the volume of `chunk`, unless `view` shows that one of its slots lacks the chunk, or that
-/// it is in a marked range, which an operator may release.
+/// the chunk can lose a fragment without a failure: an operator may release a marked range, and a
+/// returning file may displace any slot of an unreconciled volume.
 fn get_complete_volume<'view>(
     profile: Profile,
     view: &'view ClusterView,
     chunk: &ChunkRef,
 ) -> Option<&'view Volume> {
-    let volume = view.get_volume(chunk.address.volume)?;
+    let volume =
+        (view.get_volume(chunk.address.volume)).filter(|volume| !volume.is_unreconciled())?;
     let range = get_record_range(profile, chunk);
     let has_all_slots = (volume.slots.iter())
         .all(|slot| slot.is_available(view.topology()) && !slot.damaged.overlaps(&range));

@@ -11,7 +11,7 @@ use clast_metadata::{
     ClusterView, FileName, MetadataError, OPEN_SHARD_EPOCH, Rejection, UpdateSecurity,
 };
 use clast_objects::{ObjectError, Objects};
-use clast_planner::{Membership, RangeSet, Topology, Volume, VolumeId};
+use clast_planner::{Membership, RangeSet, RetainedFile, Topology, Volume, VolumeId};
 use clast_raft::GroupId;
 use clast_rpc::FormatVersion;
 use clast_runtime::certifier::Certifier;
@@ -262,9 +262,24 @@ fn update_evidence(earlier: &Evidence, view: &ClusterView) -> Evidence {
     evidence
 }
 
-fn has_same_content(left: &Volume, right: &Volume) -> bool {
-    (&left.slots, &left.matrix, list_committed_runs(left))
-        == (&right.slots, &right.matrix, list_committed_runs(right))
+/// Returns whether `entry` has the slots of `derived`, and leads a read to each of its retained files.
+///
+/// A returning file can fill a hole without becoming a slot. Retained files that only `entry` lists
+/// are no reason for a commit, which would interrupt the volume's repair.
+fn has_same_content(entry: &Volume, derived: &Volume) -> bool {
+    let is_listed = |file: &RetainedFile| {
+        entry.retained_files.iter().any(|listed| {
+            listed.get_id(entry.id) == file.get_id(entry.id)
+                && file.ranges.difference(&listed.ranges).is_empty()
+        })
+    };
+    (&entry.slots, &entry.matrix, list_committed_runs(entry))
+        == (
+            &derived.slots,
+            &derived.matrix,
+            list_committed_runs(derived),
+        )
+        && derived.retained_files.iter().all(is_listed)
 }
 
 /// Makes the volume that was `scanned` an ordinary one. Keeps what repairs have changed since.

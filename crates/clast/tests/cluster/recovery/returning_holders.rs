@@ -126,6 +126,64 @@ async fn released_range_is_confirmed_by_holders_that_return_after_their_replacem
     .await;
 }
 
+#[tokio::test]
+async fn repeated_write_does_not_rely_on_the_slots_of_an_unreconciled_volume() {
+    let (cluster, _) = recover_without_holders_of_released_range().await;
+    // A returning file can take the node or the row of any slot, which is then lost.
+    put_objects(&cluster, BUCKET, 4..5).await;
+    let query = [("bucket", BUCKET), ("key", "4")];
+    let stat: Value = cluster.get_report("stat", &query).await;
+    for id in stat["volumes"].as_array().unwrap() {
+        let volume: VolumeReport = cluster.get_report(&format!("volumes/{id}"), &[]).await;
+        assert!(
+            !volume.is_unreconciled,
+            "the acknowledged key has chunks in the unreconciled volume {id}"
+        );
+    }
+    verify_objects(&cluster, BUCKET, 0..5).await;
+}
+
+#[tokio::test]
+async fn returning_files_fill_a_hole_although_they_are_shorter_than_their_replacements() {
+    let layout = ["--nodes=16", "--sites=4", "--volume-size=64MiB"];
+    let cluster =
+        start_cluster(&[&OPTIONS[..], &layout, &["--max-active-volumes=1"]].concat()).await;
+    cluster.disable_rebalancing();
+    let query = [("bucket", BUCKET), ("key", "1")];
+    let stat: Value = cluster.get_report("stat", &query).await;
+    let path = format!("volumes/{}", stat["volumes"][0]);
+    let fetch_volume = async || cluster.get_report::<VolumeReport>(&path, &[]).await;
+    let (volume, mut nodes) = (fetch_volume().await, list_running_nodes(&cluster));
+    lose_metadata(&cluster, &["identity.toml", "history"]);
+    // The slots with unit rows miss the last append, and only they have the middle of the volume.
+    let (length, mut absent) = (volume.committed_length, Vec::new());
+    for (index, slot) in volume.slots.iter().enumerate() {
+        let path = get_slot_path(&cluster, &volume, index);
+        let file = fs::File::options().write(true).open(path).unwrap();
+        if [0, 1, 3, 6].contains(&index) {
+            file.set_len(SLOT_HEADER_LENGTH as u64 + length - COPY_RECORD_LENGTH as u64)
+                .unwrap();
+            absent.push(slot.node.clone());
+        } else {
+            let offset = SLOT_HEADER_LENGTH as u64 + length / 3;
+            file.write_all_at(&vec![0; length as usize / 3], offset)
+                .unwrap();
+        }
+    }
+    nodes.retain(|node| !absent.contains(node));
+    let report = accept_data_loss(&cluster, &nodes).await;
+    assert!(report["object_count"].as_u64() < Some(4), "{report}");
+    cluster.run_dev("start", &["gateway-0"]);
+    wait_until("the slots are replaced", async || {
+        let slots = fetch_volume().await.slots;
+        slots.iter().all(|slot| nodes.contains(&slot.node))
+    })
+    .await;
+
+    cluster.run_dev("start", &absent);
+    wait_until_adopted(&cluster, BUCKET, 0..4).await;
+}
+
 /// Returns whether the file of a slot with records has the write epoch of an unreconciled volume.
 async fn has_reserved_header(cluster: &TestCluster) -> bool {
     let volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
