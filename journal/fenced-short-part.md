@@ -5,11 +5,12 @@ Found by an independent tester (a model). One holder of a staging volume was kil
 
 The failure sealed the volume, and the staging collector fenced it 3 s later. The catalog then refused the part, and nothing stored it again.
 
-A refused part is now written to an archive volume, which is never fenced, and submitted again. Its bytes come from the memory in which a request retains its stripes, or else from the
-staging volume. If other uploads have needed that memory and the volume is deleted too, the part still gets a 503, which a tester (a model) got with one concurrent PUT of 160 MiB. Pinning the memory was rejected: the part's time index needs memory from the
-same budget, so parts could wait for each other.
+A refused part is now written to an archive volume, which is never fenced, and submitted again. At first its bytes came from the retained stripes of its request, which any other upload evicts, so
+a second tester (a model) still got the 503 with one concurrent PUT of 160 MiB.
 
-`test_short_part_survives_a_holder_failure_before_its_trailer` in `tests/test_write_races.py` shows it. It was an expected failure before the fix.
+A staged stripe is now kept until its request ends. It cannot simply stay in memory: a late trailer would block other uploads, and the part's own time index needs memory from the same budget.
+So it moves to the spool if a request waits for memory 500 ms after its commit, or later. That also covers a slow index or a leader election between the commit and the catalog's answer.
 
-The case with a concurrent upload is open. `evict_stripes` drops the oldest retained stripe as soon as a request waits for `write_memory`. Evicting the stripes of staging volumes last would probably cover most cases, and has not been tried.
-`test_short_part_survives_a_holder_failure_beside_a_large_upload` in `tests/test_known_issues_writes.py` shows it, and is expected to fail.
+The cost is that wait, and a write to the spool. Only if the spool is full or hung too does the part depend on its staging volume, and get a 503 once that is deleted.
+
+`test_short_part_survives_a_holder_failure_before_its_trailer` and `test_short_part_survives_a_holder_failure_beside_a_large_upload` show it. I saw the second fail without this fix, and the first was an expected failure before the earlier one.

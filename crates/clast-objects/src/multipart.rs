@@ -19,13 +19,15 @@ use clast_protocol::IoClass;
 use clast_protocol::record::ChunkKind;
 use clast_runtime::compute::run_job;
 use clast_stripes::pending::PendingChunk;
-use clast_stripes::write::Content;
+use clast_stripes::write::{Content, PendingStripe, StagedCopy};
 use crc_fast::{CrcAlgorithm, checksum_combine};
+use futures::future::OptionFuture;
 
 use crate::commit::{CompletionRequest, NewObject};
 use crate::comparison::Fingerprint;
 use crate::proposal::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
 use crate::redundancy::Evidence;
+use crate::relocation::has_same_chunks;
 use crate::{Committed, MAX_PART_NUMBER, MIN_PART_SIZE, ObjectError, Objects, mac, validate_key};
 
 /// Limits how long a failed completion looks for a concurrent request, since its shard may be unavailable.
@@ -117,7 +119,7 @@ impl Objects {
         let mut result = self.submit_part(upload, &mut part, chunks).await;
         if result == Err(MetadataError::Rejected(Rejection::StagingVolumeFenced)) {
             let chunks = self
-                .rewrite_part(&mut part, content.index.directory)
+                .rewrite_part(&mut part, content.staged_copy, content.index.directory)
                 .await?;
             result = self.submit_part(upload, &mut part, chunks).await;
         }
@@ -147,13 +149,18 @@ impl Objects {
     async fn rewrite_part(
         &self,
         part: &mut Part,
+        staged_copy: Option<StagedCopy>,
         index: Option<Bytes>,
     ) -> Result<Vec<PendingChunk>, ObjectError> {
         let (stripes, kind, mut chunks) = (&part.stripes, ChunkKind::FileData, Vec::new());
-        let addresses = stripes.iter_chunks().map(|chunk| chunk.address).collect();
-        part.stripes = self
-            .relocate_list(stripes, stripes, kind, &addresses, &mut chunks)
-            .await?;
+        part.stripes = if let Some(copy) = self.store_staged_copy(part, staged_copy).await? {
+            chunks = copy.chunks;
+            [copy.stripe].into_iter().collect()
+        } else {
+            let addresses = stripes.iter_chunks().map(|chunk| chunk.address).collect();
+            self.relocate_list(stripes, stripes, kind, &addresses, &mut chunks)
+                .await?
+        };
         part.id = UniqueId::generate();
         if let (Some(attachment), Some(index)) = (part.attachments.first_mut(), index)
             && !attachment.chunks.is_empty()
@@ -169,6 +176,22 @@ impl Objects {
             chunks.extend(index_chunks);
         }
         Ok(chunks)
+    }
+
+    /// Returns `None` unless `staged_copy` still has the bytes of the only stripe of `part`.
+    async fn store_staged_copy(
+        &self,
+        part: &Part,
+        staged_copy: Option<StagedCopy>,
+    ) -> Result<Option<PendingStripe>, ObjectError> {
+        let data = OptionFuture::from(staged_copy.map(StagedCopy::load_data)).await;
+        let Some(data) = data.flatten() else {
+            return Ok(None);
+        };
+        let copy = self.writer.store_stripe(ChunkKind::FileData, data).await?;
+        // The spool has no checksums.
+        let is_intact = (part.stripes.iter()).all(|stripe| has_same_chunks(stripe, &copy.stripe));
+        Ok(is_intact.then_some(copy))
     }
 
     /// Returns up to `limit` authenticated parts with numbers above `after_part_number`.

@@ -90,7 +90,10 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
             let has_waiters = memory.budget.has_waiters();
             if is_slow
                 && (has_waiters || memory.budget.is_exhausted())
-                && let Ok(Some(file)) = spool.create_file(buffer).await.map_err(convert_spool_error)
+                && let Ok(Some(file)) = spool
+                    .create_file(buffer.iter_filled_slices().collect())
+                    .await
+                    .map_err(convert_spool_error)
             {
                 return Ok(Some(file));
             }

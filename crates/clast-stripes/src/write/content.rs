@@ -20,7 +20,7 @@ use super::body::{Body, MAX_CONTENT_SIZE, ReceiveError};
 use super::index::{IndexBuilder, StoredIndex};
 use super::retention::RetentionGuard;
 use super::stripe::{PendingStripe, StripeData};
-use super::{FileId, WriteError, Writer};
+use super::{FileId, StagedCopy, WriteError, Writer};
 use crate::pending::PendingChunk;
 
 /// The bytes of one body that may await their commit, so that it leaves memory for the others.
@@ -86,6 +86,8 @@ pub struct Content {
     pub index: StoredIndex,
     /// Every holder of `stripes` has acknowledged an append since this time.
     pub started_at: Instant,
+    /// The bytes of the only stripe, if that is in a staging volume.
+    pub staged_copy: Option<StagedCopy>,
     _retention_guards: Vec<RetentionGuard>,
 }
 
@@ -137,7 +139,8 @@ impl Writer {
                     || number % max_stripe_count.div_ceil(2) == 0
                     || self.memory.is_exhausted();
                 let sections = data.list_sections();
-                let store = Arc::clone(self).hash_and_store_stripe(data, class);
+                let access_key = Arc::clone(&memory.access_key);
+                let store = Arc::clone(self).hash_and_store_stripe(data, class, access_key);
                 // A receiver is dropped early only by an error that also cancels this future.
                 let _ = store_sender.send(start_task(store)).await;
                 for section in sections {
@@ -167,7 +170,14 @@ impl Writer {
             async { Ok(self.md5_scheduler.hash_sections(md5_receiver).await) },
             build_index,
         )?;
-        let (stripes, retention_guards): (Vec<_>, _) = stripes.into_iter().unzip();
+        let (stripes, retentions): (Vec<_>, Vec<_>) = stripes.into_iter().unzip();
+        let (mut staged_copy, mut retention_guards) = (None, Vec::new());
+        for retention in retentions {
+            match retention {
+                Retention::Evictable(guard) => retention_guards.push(guard),
+                Retention::Staged(copy) => staged_copy = Some(copy),
+            }
+        }
         let (list, offset) = shared_stripes.unwrap_or_else(|| {
             (
                 stripes.iter().map(|stored| stored.stripe.clone()).collect(),
@@ -187,6 +197,7 @@ impl Writer {
             md5,
             index,
             started_at,
+            staged_copy,
             _retention_guards: retention_guards,
         };
         Ok((content, observer))
@@ -197,6 +208,7 @@ impl Writer {
         self: Arc<Self>,
         data: StripeData,
         class: Option<VolumeClass>,
+        access_key: Arc<str>,
     ) -> StripeResult {
         let Some(class) = class else {
             return Ok((None, data.hash_sections().await));
@@ -208,12 +220,23 @@ impl Writer {
         } else {
             tokio::try_join!(store, async { Ok(data.hash_sections().await) })?
         };
-        let guard = self.memory.retain_stripe(stored.stripe.clone(), data);
-        Ok((Some((stored, guard)), hashes))
+        let retention = match class {
+            VolumeClass::Archive => {
+                Retention::Evictable(self.memory.retain_stripe(stored.stripe.clone(), data))
+            }
+            VolumeClass::Staging => Retention::Staged(StagedCopy::new(self, data, access_key)),
+        };
+        Ok((Some((stored, retention)), hashes))
     }
 }
 
-type StoredStripe = (PendingStripe, RetentionGuard);
+/// How a request keeps the bytes of a committed stripe.
+enum Retention {
+    Evictable(RetentionGuard),
+    Staged(StagedCopy),
+}
+
+type StoredStripe = (PendingStripe, Retention);
 
 /// A stripe, unless it is shared, and the hashes of its sections.
 type StripeResult = Result<(Option<StoredStripe>, Vec<Hash>), WriteError>;

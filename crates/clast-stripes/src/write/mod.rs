@@ -1,7 +1,7 @@
 //! The write path: turns bytes into stripes that are durable on all holders and committed.
 //!
 //! A request receives its body stripe by stripe (`content`, `body`, `stripe`) within a memory budget
-//! (`memory`, `spool`, `retention`) and submits each stripe to an open volume (`pool`, `selector`).
+//! (`memory`, `spool`, `retention`, `staged_copy`) and submits each to an open volume (`pool`, `selector`).
 //! A task per volume (`volume_task`) encodes and appends the stripes (`appender`) and advances the
 //! committed length (`committer`). These are the first two steps of I8; `clast-objects`
 //! performs the others.
@@ -22,6 +22,7 @@ mod probe;
 mod retention;
 mod selector;
 mod spool;
+mod staged_copy;
 mod stripe;
 mod volume_task;
 
@@ -53,6 +54,7 @@ pub use self::opener::{HolderCheck, Opener};
 use self::pool::VolumePool;
 pub use self::selector::FileId;
 use self::spool::Spool;
+pub use self::staged_copy::StagedCopy;
 pub use self::stripe::PendingStripe;
 use self::stripe::{StripeBuffer, StripeData};
 use crate::pending::{AbandonedChunks, PendingChunk};

@@ -1,4 +1,4 @@
-//! Unlinked temporary files that hold the incomplete stripes of slow bodies, within a size limit.
+//! Unlinked temporary files that hold the stripes of slow requests, within a size limit.
 
 use std::fs::File;
 use std::io;
@@ -84,16 +84,16 @@ impl Spool {
         })
     }
 
-    /// Copies `buffer` to a new file. Returns `None` if the spool has no space for it, or is hung.
+    /// Copies `slices` to a new file. Returns `None` if the spool has no space for them, or is hung.
     pub(super) async fn create_file(
         &self,
-        buffer: &StripeBuffer,
+        slices: Vec<&[u8]>,
     ) -> io::Result<Option<SpoolFile<'_>>> {
         let mut allocation = Allocation {
             spool: self,
             length: 0,
         };
-        if self.is_hung() || !allocation.try_extend(buffer.filled_length()) {
+        if self.is_hung() || !allocation.try_extend(slices.iter().map(|slice| slice.len()).sum()) {
             return Ok(None);
         }
         let file = SpoolFile {
@@ -101,7 +101,7 @@ impl Spool {
             allocation,
         };
         let mut offset = 0;
-        let slices = buffer.iter_filled_slices();
+        let slices = slices.into_iter();
         for bytes in Vec::from_iter(slices.flat_map(|slice| slice.chunks(FILE_BUFFER_BYTES))) {
             file.write_bytes(Bytes::copy_from_slice(bytes), offset)
                 .await?;

@@ -46,10 +46,6 @@ impl StripeBuffer {
         }
     }
 
-    pub(super) fn filled_length(&self) -> usize {
-        self.filled_length
-    }
-
     pub(super) fn get_missing_length(&self) -> usize {
         self.length - self.filled_length
     }
