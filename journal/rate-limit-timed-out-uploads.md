@@ -9,7 +9,7 @@ Its response ends when the limit has allowed those bytes, and sends whitespace u
 
 With the fix, the AWS CLI stored the ten files in 84 s, and 80 MiB at 512 KiB/s in 167 s. mc, rclone, s5cmd and `clast put` each stored 6 MiB at 64 KiB/s in 96 or 97 s, and obstore, which reads no response body, in 23 s.
 
-The cost: such a response has a body, and the key is visible before it ends. A client that does not read response bodies gets up to 256 MiB per gateway ahead of the limit, and is then paced as before.
+The cost: such a response has a body, and the key is visible before it ends. A client that does not read response bodies [gets ahead of the limit](rate-limit-timeouts-beyond-read-ahead.md).
 A part above 16 MiB is still paced in its socket, so a client can time out while it sends if its connection gets less than about 25 KiB/s (calculated for a send buffer of 4 MiB).
 
 `tests/test_upload_rate.py` shows it, and was seen to fail without the fix.

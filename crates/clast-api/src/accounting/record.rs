@@ -12,7 +12,7 @@ use clast_waveform::RecordSource;
 use http::header::{CONTENT_LENGTH, RANGE, USER_AGENT};
 use http::{HeaderName, Method, StatusCode};
 use s3s::{HttpRequest, HttpResponse};
-use tokio::task::JoinHandle;
+use tokio::sync::oneshot;
 
 use super::AccessLog;
 use crate::request_id::RequestId;
@@ -59,8 +59,8 @@ pub(super) struct RequestStart {
 pub(super) struct Progress {
     pub status: Option<StatusCode>,
     pub rate_limiter: Option<RateLimiter>,
-    /// Ends when the rate limit has allowed the whole request body.
-    pub deferred_reservation: Option<JoinHandle<()>>,
+    /// Is closed when the rate limit has allowed the whole request body.
+    pub deferred_reservation: Option<oneshot::Receiver<()>>,
     /// Whether the response body counts as read bytes, and is subject to the rate limit.
     pub sends_file_data: bool,
     /// The declared length of the response body, or else its length once it has ended.

@@ -2,7 +2,8 @@
 //!
 //! A client starts its read timeout when the end of its body is in the socket buffers, which hold
 //! several MiB. So a slow upload reads its tail at once, and spends the delay of those *deferred*
-//! bytes in the body of its response, where whitespace keeps the client waiting.
+//! bytes in the body of its response, where whitespace keeps the client waiting. If the client leaves
+//! instead, they are *abandoned*, and too many of those end the deferrals of its identity.
 
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use http_body::{Body as _, Frame};
 use http_body_util::StreamBody;
 use s3s::{Body, HttpResponse, StdError};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::task::JoinHandle;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::update_record;
@@ -41,14 +42,13 @@ impl UploadPacer {
         while length > 0 {
             if self.remaining_length < MAX_TAIL_LENGTH
                 && self.start_time.elapsed() >= DEFERRAL_DELAY
-                && self.limiter.try_defer_bytes(length)
+                && self.limiter.permits_deferral()
             {
                 // The receiver ends early only with the runtime.
                 let _ = self.deferred_lengths.send(length);
                 return;
             }
-            let piece_length = self.limiter.get_piece_length().min(length);
-            length -= piece_length;
+            let piece_length = take_piece(&self.limiter, &mut length);
             let delay = self.limiter.reserve_bytes(piece_length);
             update_record(|record| record.progress.rate_limit_wait += delay);
             sleep_unless_zero(delay).await;
@@ -62,15 +62,32 @@ async fn sleep_unless_zero(delay: Duration) {
     }
 }
 
-/// Runs in a task of its own, so that the bytes count even if the client disconnects.
-async fn reserve_deferred_bytes(limiter: RateLimiter, mut lengths: UnboundedReceiver<usize>) {
+/// Runs in a task of its own, so that the bytes count even if the client disconnects. The request or
+/// its response holds the receiver of `completion`.
+async fn reserve_deferred_bytes(
+    limiter: RateLimiter,
+    mut lengths: UnboundedReceiver<usize>,
+    completion: oneshot::Sender<()>,
+) {
+    let mut abandoned_length = 0;
     while let Some(mut length) = lengths.recv().await {
-        while length > 0 {
-            let piece_length = limiter.get_piece_length().min(length);
-            length -= piece_length;
-            sleep_unless_zero(limiter.reserve_deferred_bytes(piece_length)).await;
+        while length > 0 && !completion.is_closed() {
+            sleep_unless_zero(limiter.reserve_bytes(take_piece(&limiter, &mut length))).await;
         }
+        limiter.add_abandoned_bytes(length);
+        abandoned_length += length;
     }
+    while abandoned_length > 0 {
+        let piece_length = take_piece(&limiter, &mut abandoned_length);
+        sleep_unless_zero(limiter.reserve_abandoned_bytes(piece_length)).await;
+    }
+}
+
+/// Subtracts the next piece from `length`, and returns its length.
+fn take_piece(limiter: &RateLimiter, length: &mut usize) -> usize {
+    let piece_length = limiter.get_piece_length().min(*length);
+    *length -= piece_length;
+    piece_length
 }
 
 /// Returns `body`, which has `length` bytes, delayed according to the rate limit of the current
@@ -81,7 +98,12 @@ pub(crate) fn limit_upload_rate(body: Body, length: u64) -> Body {
         return body;
     };
     let (sender, receiver) = unbounded_channel();
-    let task = tokio::spawn(reserve_deferred_bytes(limiter.clone(), receiver));
+    let (completion, task) = oneshot::channel();
+    tokio::spawn(reserve_deferred_bytes(
+        limiter.clone(),
+        receiver,
+        completion,
+    ));
     update_record(|record| record.progress.deferred_reservation = Some(task));
     let pacer = UploadPacer {
         limiter,
@@ -124,7 +146,7 @@ pub(crate) async fn delay_upload_response(mut response: HttpResponse) -> HttpRes
 }
 
 /// Returns `task` unless it ends within [`KEEP_ALIVE_INTERVAL`].
-async fn wait_for_interval(mut task: JoinHandle<()>) -> Option<JoinHandle<()>> {
+async fn wait_for_interval(mut task: oneshot::Receiver<()>) -> Option<oneshot::Receiver<()>> {
     let start_time = Instant::now();
     let result = timeout(KEEP_ALIVE_INTERVAL, &mut task).await;
     update_record(|record| record.progress.rate_limit_wait += start_time.elapsed());

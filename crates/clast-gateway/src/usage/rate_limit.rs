@@ -19,8 +19,8 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(5);
 const BURST_DURATION: Duration = Duration::from_secs(1);
 /// Short pieces keep each of a key's connections from being idle until its client times out.
 const PIECES_PER_SECOND: u64 = 64;
-/// Bounds how far a client that does not read its responses can get ahead of the limit.
-const MAX_DEFERRED_BYTES: usize = 256 << 20;
+/// Stops a client that does not wait for its responses from getting further ahead of the limit.
+const MAX_ABANDONED_BYTES: usize = 256 << 20;
 
 struct TokenBucket {
     max_rate: u64,
@@ -31,8 +31,8 @@ struct TokenBucket {
     /// The bytes that were reserved after `measurement_start`.
     measured_bytes: u64,
     measurement_start: Instant,
-    /// The bytes that have been transferred, but not reserved yet.
-    deferred_bytes: usize,
+    /// The bytes of ended requests that have been transferred, but not reserved yet.
+    abandoned_bytes: usize,
 }
 
 impl TokenBucket {
@@ -91,7 +91,7 @@ impl RateLimiters {
             reserved_until: Instant::now(),
             measured_bytes: 0,
             measurement_start: Instant::now(),
-            deferred_bytes: 0,
+            abandoned_bytes: 0,
         })));
         buckets.insert(identity.to_owned(), limiter.clone());
         limiter
@@ -144,20 +144,20 @@ impl RateLimiter {
         self.0.lock().max_rate.div_ceil(PIECES_PER_SECOND) as usize
     }
 
-    /// Returns whether `length` bytes may be transferred now. If so, the caller must pass them to
-    /// [`Self::reserve_deferred_bytes`] later.
-    pub fn try_defer_bytes(&self, length: usize) -> bool {
-        let mut bucket = self.0.lock();
-        let is_permitted = bucket.deferred_bytes + length <= MAX_DEFERRED_BYTES;
-        if is_permitted {
-            bucket.deferred_bytes += length;
-        }
-        is_permitted
+    /// Returns whether a request may transfer bytes now, and reserve them before its response ends.
+    pub fn permits_deferral(&self) -> bool {
+        self.0.lock().abandoned_bytes < MAX_ABANDONED_BYTES
     }
 
-    /// Like [`Self::reserve_bytes`], for bytes that [`Self::try_defer_bytes`] has permitted.
-    pub fn reserve_deferred_bytes(&self, length: usize) -> Duration {
-        self.0.lock().deferred_bytes -= length;
+    /// Records `length` deferred bytes whose client has left. The caller must pass them to
+    /// [`Self::reserve_abandoned_bytes`].
+    pub fn add_abandoned_bytes(&self, length: usize) {
+        self.0.lock().abandoned_bytes += length;
+    }
+
+    /// Like [`Self::reserve_bytes`], for bytes of [`Self::add_abandoned_bytes`].
+    pub fn reserve_abandoned_bytes(&self, length: usize) -> Duration {
+        self.0.lock().abandoned_bytes -= length;
         self.reserve_bytes(length)
     }
 
