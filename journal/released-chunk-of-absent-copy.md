@@ -8,7 +8,6 @@ A superseded chunk without a reference now stays in its queue while any volume i
 precedes theirs; until then they read through the replacement rows. The cost is a repeated search every 4 s, and the space, until the reconciliation ends. A first version counted the chunks as
 referenced, which an independent tester (a model) pointed out kept their space for good.
 
-The chunk that a returning copy shared was not released in one run, only marked. By reading, the entry that its return queues and the one that its revision queues have the same key, and
-the sweep that caused the revision deletes both.
+The chunk that a returning copy shared was not released in one run, only marked. That was [a separate leak](requeued-chunk-kept-space.md).
 
 Test: `test_revision_releases_no_chunk_of_an_absent_copy`, seen to fail on b56c975 before the unshared key was added to it.

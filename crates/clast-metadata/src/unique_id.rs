@@ -22,6 +22,11 @@ impl UniqueId {
         Self((time | rand::random::<u128>() >> 48).to_be_bytes())
     }
 
+    /// Returns the bitwise complement, which no clock before the year 6400 generates.
+    pub(crate) fn invert_bits(self) -> Self {
+        Self(self.0.map(|byte| !byte))
+    }
+
     /// Returns the binary form.
     pub fn as_bytes(&self) -> &[u8; 16] {
         &self.0

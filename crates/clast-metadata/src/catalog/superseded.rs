@@ -32,6 +32,7 @@ pub(crate) struct SupersededChunk {
     /// Where the chunk is stored.
     pub address: ChunkAddress,
     /// The write whose manifest has stopped referring to it. Each one needs a search of its own.
+    /// An entry of [`requeue_superseded_chunks`] has the complement.
     pub write_id: UniqueId,
 }
 
@@ -60,7 +61,13 @@ pub(super) fn requeue_superseded_chunks(
     restored: &Manifest,
 ) -> Outcome<()> {
     let addresses = find_superseded(transaction, restored)?;
-    queue_searches(transaction, addresses, restored.write_id)
+    // The revision queues these addresses too, during the search that deletes this entry.
+    let entry_id = if transaction.get_format_version() >= FormatVersion::V18 {
+        restored.write_id.invert_bits()
+    } else {
+        restored.write_id
+    };
+    queue_searches(transaction, addresses, entry_id)
 }
 
 fn queue_searches(

@@ -105,3 +105,34 @@ async fn returning_correction_is_merged_with_those_made_in_its_absence() {
         assert!(merged.is_excluded && merged.revision > later.revision);
     }
 }
+
+#[tokio::test]
+async fn chunk_that_a_returning_copy_shares_is_released_after_its_revision() {
+    let fixture = Fixture::start().await;
+    *fixture.groups.skips_retries.lock() = true;
+    let client = &fixture.client;
+    let source = reserve_key(client, build_write("source", [1, 2])).await;
+    publish_state(client, &source).await;
+    publish_state(client, &reserve_revision(client, &source, 3).await).await;
+    let revise_key = async |name| {
+        let state = client.get_key_state(name).await.unwrap().unwrap();
+        publish_state(client, &reserve_revision(client, &state, 4).await).await;
+    };
+    // The copy has the shard of its source, whose search then finds the chunk referenced too.
+    let shard = client.compute_shard(BUCKET, "source");
+    let mut keys = (0..).map(|index| format!("copy-{index}"));
+    let key = keys.find(|key| client.compute_shard(BUCKET, key) == shard);
+    let copy = ManifestInsert {
+        owned_chunks: build_chunks([]),
+        ..build_write(&key.unwrap(), [1, 2])
+    };
+    let restoration = client.restore_manifest(OPEN_SHARD_EPOCH, copy, None, None, None);
+    restoration.await.unwrap();
+    let mut resolved_counts = Vec::new();
+    for _ in 0..2 {
+        let resolution = client.resolve_superseded_chunks(shard, false, revise_key);
+        resolved_counts.push(resolution.await.unwrap());
+    }
+    assert_eq!(resolved_counts, [2, 1]);
+    assert_eq!(fixture.list_released_offsets().await, [1]);
+}
