@@ -14,8 +14,8 @@ So the rule now uses the history. From format 17, `cluster` makes the limit *pro
 Under a provisional limit, placement uses the lowest limit that the writable nodes can satisfy. Every other cluster stops writes at the limit, as the previous release did, and its
 `spare_nodes` and advice count the worst failures.
 
-The cost: a volume that a growing pilot writes or repairs while nodes are down can exceed the limit until its slots have moved back. Status warns if data depends on a site. A pilot that
-reached the limit before format 17, or whose `cluster` group is then lost, has a strict one.
+The cost: a volume that a growing pilot writes or repairs while nodes are down can exceed the limit until its slots have moved back. Status warns if data depends on a site. A pilot
+whose `cluster` group is lost has a strict one. [Earlier pilots](former-pilot-site-limit.md) are recognized from format 18.
 
 The tests are in `clast-planner/src/site_limit.rs`. `an_established_cluster_never_exceeds_the_site_limit` and `a_growing_pilot_may_exceed_the_site_limit_until_it_has_slack` check the
 state machine. The first makes the placement that the former test expected to succeed, and failed with the former rule.

@@ -11,6 +11,7 @@ use clast_rpc::{FormatVersion, Identity, Role};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{Entity, record_change};
+use super::placement::initialize_site_limit;
 use super::recovery::get_min_session_number;
 use super::registration::RegistrationClaim;
 use super::schema::{BUSY_VOLUMES, GATEWAYS, VOLUME_HEADS};
@@ -115,7 +116,7 @@ impl Command for RenewLease {
         }
     }
 
-    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+    fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<()> {
         let Self {
             session,
             renewal_count,
@@ -132,6 +133,8 @@ impl Command for RenewLease {
                     ..record
                 },
             )?;
+            // An activation is no command, and a renewal follows it within seconds.
+            initialize_site_limit(transaction, profile)?;
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ pub(crate) mod gateways;
 pub(crate) mod losses;
 pub(crate) mod membership;
 pub(crate) mod nodes;
+mod pilot_history;
 mod placement;
 pub(crate) mod reconciliation;
 pub(crate) mod recovery;

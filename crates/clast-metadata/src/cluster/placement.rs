@@ -11,6 +11,7 @@ use clast_rpc::FormatVersion;
 
 use super::changes::{Entity, record_change};
 use super::nodes::load_node;
+use super::pilot_history::is_former_pilot;
 use super::schema::{PROVISIONAL_SITE_LIMIT, RETIRED_NODES, SITES, VOLUME_HEADS};
 use crate::Rejection;
 use crate::error::Outcome;
@@ -83,6 +84,26 @@ pub(super) fn update_site_limit(
         && !has_site_limit_slack(profile, count_site_members(transaction)?);
     if is_provisional != was_provisional {
         PROVISIONAL_SITE_LIMIT.put(transaction, (), &is_provisional)?;
+        record_change(transaction, Entity::ProvisionalSiteLimit)?;
+    }
+    Ok(())
+}
+
+/// Decides once, from format 18, whether a limit that [`update_site_limit`] has never set is provisional.
+pub(super) fn initialize_site_limit(
+    transaction: &mut Transaction,
+    profile: Profile,
+) -> Outcome<()> {
+    if transaction.get_format_version() < FormatVersion::V18
+        || PROVISIONAL_SITE_LIMIT.contains(transaction, ())?
+        || RECOVERY_EPOCH.contains(transaction, ())?
+    {
+        return Ok(());
+    }
+    let limit = get_site_slot_limit(profile, count_site_members(transaction)?);
+    let is_provisional = limit < profile.slot_count() && is_former_pilot(transaction, profile)?;
+    PROVISIONAL_SITE_LIMIT.put(transaction, (), &is_provisional)?;
+    if is_provisional {
         record_change(transaction, Entity::ProvisionalSiteLimit)?;
     }
     Ok(())

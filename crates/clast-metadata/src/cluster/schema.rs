@@ -74,7 +74,7 @@ pub(super) const SETTINGS: Table<ClusterSettings> = Table::new(30);
 pub(super) const STUCK_VOLUMES: Table<StuckVolumes> = Table::new(31);
 /// The entries that have left [`NODES`], by ID.
 pub(super) const RETIRED_NODES: Table<Node> = Table::new(32);
-/// One row, absent until the site limit first becomes provisional.
+/// One row, absent until the site limit first becomes provisional, or format 18 is active.
 pub(super) const PROVISIONAL_SITE_LIMIT: Table<bool> = Table::new(33);
 /// By node.
 pub(super) const FINDINGS: Table<NodeFindings> = Table::new(40);

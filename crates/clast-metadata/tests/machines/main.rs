@@ -6,6 +6,7 @@ mod command_schema;
 mod findings;
 mod fixture;
 mod formats;
+mod former_pilots;
 mod listing;
 mod manifests;
 mod membership;
