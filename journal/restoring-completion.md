@@ -9,4 +9,4 @@ it now lists no stripes. No logged command changes.
 
 `test_completion_in_short_parts_restores_a_degraded_key` shows it. I saw it fail with that rejection without the fix.
 
-The tester's script still finds 16 MiB that are never released in some runs: once at a load average of about 300 on 32 cores, and not on the idle machine. A repair that races the release is suspected. This is open, and has no test.
+Under heavy load, the tester's script also showed [another leak](missed-deallocations.md).

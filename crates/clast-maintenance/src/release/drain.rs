@@ -5,27 +5,25 @@
 //! idempotent, so another gateway can repeat them all after a crash.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, MAX_PAGE_LENGTH, MetadataError};
 use clast_planner::{ChunkAddress, RangeSet, Volume, VolumeId};
 use clast_protocol::record::get_record_length;
-use clast_protocol::{Deallocate, SlotError};
-use clast_rpc::{CallError, Payload};
-use clast_runtime::cluster::{ClusterHandle, get_peer};
+use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::history::HistoryGuard;
 use futures::future::{join_all, try_join_all};
 use prometheus_client::metrics::counter::Counter;
 
+use super::deallocation::{MissedDeallocations, deallocate_ranges};
 use super::is_responsible;
 
 /// Bounds the size of a volume's entry, which every gateway holds and every change rewrites.
 const MAX_RELEASED_RANGE_COUNT: usize = 16_384;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) async fn drain_queues(
     cluster: Arc<ClusterHandle>,
+    missed: MissedDeallocations,
     history: HistoryGuard,
     released_bytes: Counter,
 ) -> Result<(), MetadataError> {
@@ -34,12 +32,14 @@ pub(super) async fn drain_queues(
         return Ok(());
     }
     let shards = 0..cluster.metadata.raft().get_catalog_shard_count();
-    let results = join_all(shards.map(|shard| drain_queue(&cluster, shard, &released_bytes))).await;
+    let results =
+        join_all(shards.map(|shard| drain_queue(&cluster, &missed, shard, &released_bytes))).await;
     results.into_iter().collect()
 }
 
 async fn drain_queue(
     cluster: &ClusterHandle,
+    missed: &MissedDeallocations,
     shard: u32,
     released_bytes: &Counter,
 ) -> Result<(), MetadataError> {
@@ -58,7 +58,13 @@ async fn drain_queue(
         addresses.sort_by_key(|address| address.volume);
         let mut releases = Vec::new();
         for group in addresses.chunk_by(|left, right| left.volume == right.volume) {
-            releases.push(release_chunks(cluster, &view, group[0].volume, group));
+            releases.push(release_chunks(
+                cluster,
+                missed,
+                &view,
+                group[0].volume,
+                group,
+            ));
         }
         try_join_all(releases).await?;
         let byte_count = addresses
@@ -75,6 +81,7 @@ async fn drain_queue(
 
 async fn release_chunks(
     cluster: &ClusterHandle,
+    missed: &MissedDeallocations,
     view: &ClusterView,
     id: VolumeId,
     addresses: &[ChunkAddress],
@@ -92,7 +99,8 @@ async fn release_chunks(
     }
     let ranges = find_record_ranges(cluster.profile, volume, addresses);
     (cluster.metadata.release_ranges(volume, ranges.clone())).await?;
-    deallocate_ranges(cluster, id, &ranges).await
+    missed.add_holders(id, deallocate_ranges(cluster, id, &ranges).await?);
+    Ok(())
 }
 
 pub(super) fn has_too_many_released_ranges(volume: &Volume) -> bool {
@@ -115,55 +123,6 @@ pub(super) fn find_record_ranges<M>(
         }
     }
     ranges
-}
-
-/// Asks each live holder of volume `id` once to free the released `ranges`. One that misses the request
-/// catches up from the volume table.
-pub(super) async fn deallocate_ranges(
-    cluster: &ClusterHandle,
-    id: VolumeId,
-    ranges: &RangeSet,
-) -> Result<(), MetadataError> {
-    let view = cluster.refresh_view().await?;
-    let Some(volume) = view.get_volume(id) else {
-        return Ok(());
-    };
-    // Whole released ranges also free the disk blocks that straddle two records.
-    let mut merged = RangeSet::default();
-    for range in volume
-        .released
-        .iter()
-        .filter(|range| ranges.overlaps(range))
-    {
-        merged.insert(range);
-    }
-    let mut calls = Vec::new();
-    for (index, slot) in volume.iter_slots() {
-        let Some(node) = view
-            .topology()
-            .get_node(slot.node)
-            .filter(|node| node.is_up())
-        else {
-            continue;
-        };
-        let request = Deallocate {
-            slot_file: volume.get_slot_file(index),
-            write_epoch: volume.current_write_epoch(),
-            ranges: merged.clone(),
-            history: cluster.get_history(),
-        };
-        calls.push(async move {
-            let result = cluster
-                .rpc
-                .call(&get_peer(node), &request, Payload::empty(), REQUEST_TIMEOUT)
-                .await;
-            if let Err(error @ CallError::Remote(SlotError::Disk { .. })) = result {
-                tracing::warn!(node = node.name, %error, "cannot deallocate released ranges");
-            }
-        });
-    }
-    join_all(calls).await;
-    Ok(())
 }
 
 #[cfg(test)]

@@ -3,11 +3,13 @@
 //! Every such chunk passes through the release queue of a catalog shard. The catalog queues the
 //! chunks that it has seen, the write path adds those of requests that failed earlier, and `expiry`
 //! aborts idle multipart uploads. `drain` empties the queues. `staging` frees staging volumes instead.
+//! `deallocation` sends the requests to the holders.
 //!
 //! A range to which nothing only *seems* to refer is not freed (I10). `references` searches the catalog,
 //! `marks` records the result, and `unreferenced` frees marked ranges at an operator's request.
 //! `orphans` starts a search when a gateway's session ends.
 
+mod deallocation;
 mod drain;
 mod expiry;
 mod marks;
@@ -28,6 +30,8 @@ use clast_stripes::pending::{AbandonedChunks, queue_abandoned_chunks};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 
+use self::deallocation::MissedDeallocations;
+pub(crate) use self::deallocation::deallocate_slot;
 pub use self::marks::{describe_marked_volumes, mark_ranges};
 pub(crate) use self::references::ReferenceSearch;
 pub use self::references::{find_unreferenced_ranges, replace_manifest_copies};
@@ -54,13 +58,22 @@ pub fn create_workers(
         "Staging volumes deleted after their uploads closed",
     );
 
+    let missed = MissedDeallocations::default();
     let queueing = Worker::from_pass("queue abandoned chunks", POLL_INTERVAL, {
         let (cluster, abandoned_chunks) = (cluster.clone(), abandoned_chunks.clone());
         move || queue_abandoned_chunks(cluster.clone(), abandoned_chunks.clone())
     });
     let draining = Worker::from_pass("drain release queues", POLL_INTERVAL, {
         let (cluster, history) = (cluster.clone(), history.clone());
-        move || drain::drain_queues(cluster.clone(), history.clone(), released_bytes.clone())
+        let missed = missed.clone();
+        move || {
+            drain::drain_queues(
+                cluster.clone(),
+                missed.clone(),
+                history.clone(),
+                released_bytes.clone(),
+            )
+        }
     });
     let scan_interval = (upload_expiry / 4).clamp(POLL_INTERVAL, MAX_EXPIRY_SCAN_INTERVAL);
     let expiry = Worker::from_pass("expire uploads", scan_interval, {
@@ -74,7 +87,8 @@ pub fn create_workers(
             )
         }
     });
-    let collector = staging::StagingCollector::new(cluster.clone(), deleted_volumes);
+    let collector =
+        staging::StagingCollector::new(cluster.clone(), missed.clone(), deleted_volumes);
     vec![
         Worker::new(collector.run_passes()).require_history_check(),
         Worker::new(orphans::run_orphan_marker(
@@ -84,6 +98,7 @@ pub fn create_workers(
         ))
         .require_history_check(),
         Worker::new(marks::run_mark_verifier(cluster.clone())),
+        Worker::new(missed.run_retries(cluster.clone())).require_history_check(),
         queueing.require_history_check(),
         draining.require_history_check(),
         expiry.require_history_check(),

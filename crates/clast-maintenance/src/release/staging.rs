@@ -13,7 +13,8 @@ use clast_planner::{RangeSet, Volume, VolumeId};
 use clast_runtime::cluster::ClusterHandle;
 use prometheus_client::metrics::counter::Counter;
 
-use super::drain::{deallocate_ranges, find_record_ranges, has_too_many_released_ranges};
+use super::deallocation::{MissedDeallocations, deallocate_ranges};
+use super::drain::{find_record_ranges, has_too_many_released_ranges};
 use super::is_responsible;
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -54,14 +55,20 @@ impl Schedule {
 /// Frees the space of all staging volumes, while this gateway is responsible for that.
 pub(super) struct StagingCollector {
     cluster: Arc<ClusterHandle>,
+    missed: MissedDeallocations,
     schedules: BTreeMap<VolumeId, Schedule>,
     deleted_count: Counter,
 }
 
 impl StagingCollector {
-    pub(super) fn new(cluster: Arc<ClusterHandle>, deleted_count: Counter) -> Self {
+    pub(super) fn new(
+        cluster: Arc<ClusterHandle>,
+        missed: MissedDeallocations,
+        deleted_count: Counter,
+    ) -> Self {
         Self {
             cluster,
+            missed,
             schedules: BTreeMap::new(),
             deleted_count,
         }
@@ -158,7 +165,9 @@ impl StagingCollector {
         }
         (cluster.metadata.release_ranges(volume, unused.clone())).await?;
         tracing::debug!(volume = %volume.id, ?unused, "trimmed a staging volume");
-        deallocate_ranges(cluster, volume.id, &unused).await
+        let holders = deallocate_ranges(cluster, volume.id, &unused).await?;
+        self.missed.add_holders(volume.id, holders);
+        Ok(())
     }
 }
 

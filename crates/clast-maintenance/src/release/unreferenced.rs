@@ -10,7 +10,7 @@ use clast_runtime::history::HistoryGuard;
 use clast_runtime::names::format_names;
 use serde::{Deserialize, Serialize};
 
-use super::drain::deallocate_ranges;
+use super::deallocation::deallocate_ranges;
 use super::marks::verify_marks;
 use super::references::{find_marked_replacements, replace_manifest_copies};
 
@@ -102,7 +102,8 @@ impl RangeReleaser {
         }
         let byte_count = volume.unreferenced.total_length();
         tracing::warn!(volume = %id, byte_count, "released unreferenced ranges at an operator's request");
-        Ok(deallocate_ranges(cluster, id, &volume.unreferenced).await?)
+        deallocate_ranges(cluster, id, &volume.unreferenced).await?;
+        Ok(())
     }
 
     async fn require_reconciled_volumes(&self) -> Result<(), ReleaseError> {

@@ -19,6 +19,7 @@ use super::omission::{Omissions, has_restored_nothing};
 use super::planning::{has_new_damage, is_plan_obsolete};
 use super::transfer::run_transfers;
 use super::{Coordinator, RepairError, is_assigned, wait_for_view};
+use crate::release::deallocate_slot;
 
 /// The number of plans tried before the volume returns to the queue, beyond those that
 /// `tolerance` colluding newcomers can fail.
@@ -129,6 +130,15 @@ impl Coordinator {
             result = run_transfers(self, &planned, &reverified, is_move) => result?,
         };
         self.commit_transfers(&planned, &omitted).await?;
+        // The new files have the ranges that were released after their transfer.
+        for node in planned.transfers.iter().map(|transfer| transfer.node) {
+            let cluster = Arc::clone(cluster);
+            self.tasks.spawn(async move {
+                if deallocate_slot(&cluster, id, node, None).await.is_err() {
+                    tracing::debug!(volume = %id, %node, "a new slot keeps its released ranges for up to a day");
+                }
+            });
+        }
         let slot_count = planned.transfers.len();
         self.metrics.commits.inc();
         if is_move {
