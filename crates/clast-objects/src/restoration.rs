@@ -155,24 +155,33 @@ impl Objects {
             let check_time =
                 (source.as_ref()).map_or_else(Instant::now, |source| source.check_time);
             let all_chunks = [&chunks[..], &state.copy_chunks].concat();
-            let degraded = self.find_degraded_chunks(all_chunks, evidence).await?;
+            let mut degraded = self
+                .find_degraded_chunks(all_chunks.clone(), evidence)
+                .await?;
             if degraded.is_empty() {
                 // Any revision of a key that this request has just reserved is checked after that.
                 if attempt == 0 && evidence.is_recent() {
                     return Ok(state);
                 }
-                let name = state.manifest.get_name();
+                let (name, probe_time) = (state.manifest.get_name(), Instant::now());
+                #[cfg(feature = "fault-injection")]
+                crate::faults::wait_while_set("pause_confirmation").await;
                 let confirmation = self
                     .cluster
                     .metadata
                     .confirm_key(name.clone(), state.get_version());
                 let latest = confirmation.await?.ok_or_else(describe_missing_key)?;
                 let latest = self.authenticate_state(&name, latest)?;
-                if latest.get_version() == state.get_version() {
+                if latest.get_version() != state.get_version() {
+                    state = latest;
+                    continue;
+                }
+                // The confirmation can take as long as an election.
+                evidence = Evidence::ConfirmedSince(probe_time);
+                degraded = self.find_degraded_chunks(all_chunks, evidence).await?;
+                if degraded.is_empty() {
                     return Ok(state);
                 }
-                state = latest;
-                continue;
             }
             let check_evidence = replace(&mut evidence, Evidence::ConfirmedSince(check_time));
             evidence_version = state.get_version();
