@@ -188,6 +188,16 @@ def test_anchored_exclusion_matches_the_given_path_of_a_source_file(
     assert list_keys(client, bucket) == ["0/tmp", "other"]
 
 
+def test_exclusion_with_a_directory_matches_the_given_path_of_a_source_file(
+    cluster, client, bucket, tmp_path, monkeypatch
+):
+    write_files(tmp_path, {"2025/XX/day": "day"})
+    monkeypatch.chdir(tmp_path)
+    for index, pattern in enumerate(["2025/XX/*", "2025/XX/day", "*/XX/*", "2025/YY/*", "*XX*"]):
+        cluster.get_report("put", "2025/XX/day", f"s3://{bucket}/{index}/", "--exclude", pattern)
+    assert list_keys(client, bucket) == ["3/day", "4/day"]
+
+
 def test_verify_fails_for_a_withdrawn_key(cluster, bucket, tmp_path):
     write_files(tmp_path, {"day": "day"})
     path, url = tmp_path / "day", f"s3://{bucket}/day"

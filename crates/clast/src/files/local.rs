@@ -23,6 +23,8 @@ struct ExclusionPattern {
     matcher: WildMatch,
     /// Whether it began with `./`, and so matches only relative paths.
     is_anchored: bool,
+    /// Whether it has a slash before its last component.
+    has_directory: bool,
 }
 
 impl SelectionArguments {
@@ -56,12 +58,12 @@ impl SelectionArguments {
         Ok(entries)
     }
 
-    /// An anchored pattern must match `source` as it was given, and any other pattern its name.
+    /// A pattern with a directory must match `source` as it was given, and any other pattern its name.
     fn is_source_file_excluded(&self, source: &Path) -> bool {
         let path = source.strip_prefix(".").unwrap_or(source).to_string_lossy();
         let name = source.file_name().unwrap_or_default().to_string_lossy();
         (self.exclusion_patterns.iter()).any(|pattern| {
-            (pattern.matcher).matches(if pattern.is_anchored { &path } else { &name })
+            (pattern.matcher).matches(if pattern.has_directory { &path } else { &name })
         })
     }
 
@@ -89,6 +91,7 @@ fn parse_pattern(text: &str) -> anyhow::Result<ExclusionPattern> {
     Ok(ExclusionPattern {
         matcher: WildMatch::new(text.trim_start_matches("./").trim_end_matches('/')),
         is_anchored: text.starts_with("./"),
+        has_directory: text.trim_end_matches('/').contains('/'),
     })
 }
 
