@@ -182,3 +182,30 @@ def test_downloaded_tree_completes_an_interrupted_supersession(archive, director
     archive.get_report("get", directory.url, restored)
     archive.get_report("put", "--supersede", restored, directory.url)
     assert archive.fetch_records() == latest
+
+
+@pytest.mark.parametrize("other_key", ["other", "day#2"])
+def test_successor_of_an_undone_supersession_stays_served(archive, directory, other_key):
+    directory.put_version(1)
+    archive.store_file(other_key, [unrelated := directory.pack_record(2, "ZZZ")])
+    directory.correct_keys("supersede", "day", other_key)
+    directory.correct_keys("include", "day")
+    for seed in [3, 4]:
+        assert directory.put_version(seed) + unrelated == archive.fetch_records()
+
+
+@pytest.mark.parametrize("station", ["ZZZ", "STA"])
+def test_untagged_file_that_an_earlier_release_hid_stays_included(archive, directory, station):
+    """That release took `day#2` for a version. If it overlaps, the user must decide."""
+    directory.put_version(1)
+    archive.store_file("day#2", [included := directory.pack_record(2, station)])
+    archive.store_file("day#3", [directory.pack_record(3)])
+    directory.correct_keys("supersede", "day", "day#2")
+    directory.correct_keys("supersede", "day#2", "day#3")
+    directory.correct_keys("include", "day#2")
+    if station == "STA":
+        result = directory.put_file("day", directory.pack_record(4))
+        assert (result.returncode, included in archive.fetch_records()) == (1, True)
+        archive.get_report(*re.search("`clast (.*)`", result.stderr)[1].split())
+        included = b""
+    assert directory.put_version(4) + included == archive.fetch_records()

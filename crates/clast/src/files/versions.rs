@@ -1,7 +1,7 @@
 //! Decides where `put --supersede` stores a file, and which stored files that replaces.
 //!
-//! The *versions* of a key are the key itself, the keys `KEY#N` that have [`VERSION_TAG`], and every
-//! recorded successor of a version. The name `KEY#N` does not make a file a version, even with
+//! The *versions* of a key are the key itself, the keys `KEY#N` that have [`VERSION_TAG`], and the
+//! successors of a version, unless the user has undone that supersession. The name `KEY#N` does not make a file a version, even with
 //! overlapping samples. Releases before the tag can have left one that equals the local file.
 
 use std::collections::{BTreeMap, HashSet};
@@ -53,6 +53,21 @@ impl Version {
         })
     }
 
+    /// Returns the last key that has superseded this one, unless an inclusion has undone that.
+    fn get_successor(&self) -> Option<&str> {
+        let mut actions = self.state.corrections.iter().rev();
+        actions.find_map(|correction| match &correction.action {
+            CorrectionAction::Supersede(key) => Some(Some(key.as_str())),
+            CorrectionAction::Include => Some(None),
+            _ => None,
+        })?
+    }
+
+    /// Returns whether an inclusion has undone its last supersession.
+    fn is_included(&self) -> bool {
+        self.iter_successors().next().is_some() && self.get_successor().is_none()
+    }
+
     fn is_hidden(&self) -> bool {
         self.state.excluded || self.state.superseded_by.is_some()
     }
@@ -65,6 +80,8 @@ struct Versions<'a> {
     entries: Vec<Version>,
     /// The `N` of each stored `KEY#N` that the search did not recognize as a version.
     untagged_numbers: Vec<u64>,
+    /// The disputed keys that have turned out to be versions.
+    confirmed_keys: HashSet<String>,
 }
 
 impl Versions<'_> {
@@ -98,7 +115,31 @@ impl Versions<'_> {
             .expect("the root is a version")
     }
 
-    /// Adds `key` and its recorded successors.
+    /// Returns whether `version` is a `KEY#N` without the tag, whose link to the others the user has
+    /// undone. An earlier release may have taken an unrelated file for a version.
+    fn is_disputed(&self, version: &Version) -> bool {
+        let key = &*version.url.key;
+        let is_linked = (self.entries.iter()).any(|other| other.get_successor() == Some(key));
+        self.is_untagged(version)
+            && (version.is_included() || !is_linked)
+            && !self.confirmed_keys.contains(key)
+    }
+
+    fn is_untagged(&self, version: &Version) -> bool {
+        self.parse_number(&version.url.key) > Some(1)
+            && !has_version_tag(&version.url, &version.stat)
+    }
+
+    /// Returns whether `version` is disputed only because an untagged predecessor is.
+    fn follows_disputed_version(&self, version: &Version) -> bool {
+        !version.is_included()
+            && self.entries.iter().any(|other| {
+                self.is_untagged(other) && other.iter_successors().last() == Some(&version.url.key)
+            })
+    }
+
+    /// Adds `key` and its successors. Former ones count if they are numbered, because later versions
+    /// can be behind them.
     async fn add_versions(&mut self, key: String) -> anyhow::Result<()> {
         let mut keys = vec![key];
         while let Some(key) = keys.pop() {
@@ -113,7 +154,10 @@ impl Versions<'_> {
             let state = fetch_corrections(self.client, &url).await?;
             ensure!(!state.withdrawn, "the version {url} is withdrawn");
             let version = Version { url, stat, state };
-            keys.extend(version.iter_successors().map(str::to_owned));
+            let successors = version.iter_successors().filter(|&key| {
+                version.get_successor() == Some(key) || self.parse_number(key).is_some()
+            });
+            keys.extend(successors.map(str::to_owned));
             self.entries.push(version);
         }
         Ok(())
@@ -169,19 +213,36 @@ impl Versions<'_> {
 
     /// Fails if a served `KEY#N` may be an untagged version, which would stay served beside a new one.
     /// Nothing distinguishes it from an unrelated file, so only the user can decide.
-    async fn check_untagged_keys(&self, file: &FileTransfer) -> anyhow::Result<()> {
-        for &number in &self.untagged_numbers {
+    async fn check_untagged_keys(&mut self, file: &FileTransfer) -> anyhow::Result<()> {
+        let disputed_versions = self
+            .entries
+            .iter()
+            .filter(|version| self.is_disputed(version));
+        let disputed_numbers =
+            disputed_versions.filter_map(|version| self.parse_number(&version.url.key));
+        for number in Vec::from_iter(disputed_numbers.chain(self.untagged_numbers.clone())) {
             let url = self.format_url(number);
-            if self.find_version(&url.key).is_some() || !self.may_be_version(file, number).await? {
+            let command = match (self.find_version(&url.key), self.get_latest()) {
+                (Some(version), _) if self.is_disputed(version) => format!("exclude {url}"),
+                (Some(_), _) => continue,
+                (None, (latest_number, latest)) if latest_number < number => {
+                    format!("supersede {} {url}", latest.url)
+                }
+                (None, (_, latest)) => format!("supersede {url} {}", latest.url),
+            };
+            if !self.may_be_version(file, number).await? {
                 continue;
             }
-            let (old_url, new_url) = match self.get_latest() {
-                (latest_number, latest) if latest_number < number => (&latest.url, &url),
-                (_, latest) => (&url, &latest.url),
-            };
+            if self
+                .find_version(&url.key)
+                .is_some_and(|version| self.follows_disputed_version(version))
+            {
+                self.confirmed_keys.insert(url.key);
+                continue;
+            }
             bail!(
                 "{url} overlaps this file or its versions, but lacks the tag {VERSION_TAG}. If it is a \
-                 version, run `clast waveform supersede {old_url} {new_url}`; otherwise download it as \
+                 version, run `clast waveform {command}`; otherwise download it as \
                  {:?}. Then repeat this command",
                 format_local_version(file, number)
             );
@@ -246,8 +307,9 @@ impl Versions<'_> {
             return Ok(Vec::new());
         }
         let mut urls = Vec::new();
-        for Version { url, state, .. } in &self.entries {
+        for version @ Version { url, state, .. } in &self.entries {
             if state.superseded_by.is_none()
+                && !self.is_disputed(version)
                 && !self.has_path(&url.key, key)
                 && !self.has_path(key, &url.key)
                 && !self.is_later_branch(&url.key, key)
@@ -325,6 +387,7 @@ pub(super) async fn plan_version(
         root,
         entries: Vec::new(),
         untagged_numbers: Vec::new(),
+        confirmed_keys: HashSet::new(),
     };
     versions.add_versions(root.key.clone()).await?;
     let root_stat = &versions.entries[0].stat;
