@@ -6,4 +6,4 @@ In seed 388, a node logged a staging volume's file as "lost before its disk retu
 A deletion flagged its file as lost before it left the table, so a disk that went missing meanwhile remembered a loss. And a test write that met the empty mount point failed the disk, with all its slots, until
 something else noticed the unmount. A deleted file is now a state of its own, and every check of a disk looks for an unmount first. No test shows either race.
 
-In seed 544, a slot that had been repaired with length 0 had no file after `LostClusterGroup`. That is not diagnosed. One replay, at a load average of 200, logged no lost slot, and failed because status queries timed out.
+Seed 544 is in [lost-slot-of-empty-volume.md](lost-slot-of-empty-volume.md).

@@ -433,6 +433,8 @@ fn get_requirement(slot: &ExpectedSlot) -> Option<SlotRequirement> {
     if slot.state == ExpectedSlotState::Staged {
         return None;
     }
+    // A recovery marks the slot of a file that the lost history never created, or deleted after a move.
+    let is_optional = slot.committed_length == 0 || slot.state == ExpectedSlotState::Lost;
     // The entry of an unreconciled volume may cover records that were never committed, and a short
     // file may have the only copy of others. So it must only exist, and the reconciler audits it.
     if is_unreconciled {
@@ -441,17 +443,18 @@ fn get_requirement(slot: &ExpectedSlot) -> Option<SlotRequirement> {
             length: 0,
             write_epoch: WriteEpoch::UNFINISHED,
             committed_length: 0,
-            is_optional: slot.committed_length == 0,
+            is_optional,
         });
     }
     // A recovery can keep a tail that most files lack, and lists it as their damage.
     let mut optional_ranges = slot.released.clone();
     optional_ranges.extend(slot.damaged.iter());
     // A volume that is released in full still needs its files, or it could never be reopened.
-    let length = optional_ranges
-        .find_gaps(0..slot.committed_length)
-        .last()
-        .map_or(slot.committed_length, |range| range.end);
+    let length = match optional_ranges.find_gaps(0..slot.committed_length).last() {
+        Some(range) => range.end,
+        None if slot.damaged.is_empty() => slot.committed_length,
+        None => 0,
+    };
     // A write epoch is committed before holders learn of it, so only one with records counts.
     let write_epoch = (slot.write_epochs.iter())
         .rfind(|&&(_, start)| start < length)
@@ -461,7 +464,7 @@ fn get_requirement(slot: &ExpectedSlot) -> Option<SlotRequirement> {
         length,
         write_epoch,
         committed_length: slot.committed_length,
-        is_optional: slot.committed_length == 0,
+        is_optional,
     })
 }
 
@@ -483,6 +486,33 @@ mod tests {
             damaged: damaged.into(),
         };
         get_requirement(&slot).map(|requirement| requirement.length)
+    }
+
+    #[test]
+    fn file_whose_records_are_all_listed_as_damage_may_be_empty() {
+        assert_eq!(get_required_length(1536, vec![], vec![(0, 1536)]), Some(0));
+    }
+
+    #[test]
+    fn missing_file_is_no_new_loss_if_its_slot_is_already_lost() {
+        for (state, expected) in [
+            (ExpectedSlotState::Active, false),
+            (ExpectedSlotState::Lost, true),
+        ] {
+            let slot = ExpectedSlot {
+                file: SlotFileId::default(),
+                state,
+                committed_length: 1536,
+                write_epochs: vec![(WriteEpoch(1), 0)],
+                released: Default::default(),
+                damaged: Default::default(),
+            };
+            let requirement = get_requirement(&slot).unwrap();
+            assert_eq!(
+                (requirement.is_optional, requirement.length),
+                (expected, 1536)
+            );
+        }
     }
 
     #[test]

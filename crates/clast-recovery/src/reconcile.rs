@@ -434,7 +434,8 @@ impl Evidence {
     }
 
     /// Returns the entry's slot `index`, for which no record was found. It stays active only if its
-    /// file needs none, or if its holder is unreachable and the file would be complete on its return.
+    /// file is as long as the entry requires, or if its holder is unreachable and the file would be
+    /// complete on its return.
     fn retain_slot(&self, volume: &Volume, index: usize) -> Option<Slot> {
         let entry = self.entry.as_ref()?;
         let mut slot = entry.slots[index].clone();
@@ -442,7 +443,8 @@ impl Evidence {
             file.id.slot.as_usize() == index
                 && self.is_current_file(file)
                 && file.runs.is_empty()
-                && file.witnessed_length >= Some(volume.committed_length)
+                && file.witnessed_length
+                    >= Some(entry.committed_length.min(volume.committed_length))
         });
         if has_only_holes || volume.committed_length == 0 {
             slot.damaged = find_missing_ranges(volume, &RangeSet::default());

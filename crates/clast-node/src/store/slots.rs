@@ -21,7 +21,7 @@ pub struct SlotRequirement {
     pub write_epoch: WriteEpoch,
     /// The length at which the volume is reopened. Everything beyond `length` is released.
     pub committed_length: u64,
-    /// The volume has no records, so the file may never have been created.
+    /// A missing file is no loss, because the volume has no records or the slot is already lost.
     pub is_optional: bool,
 }
 
@@ -33,7 +33,7 @@ struct AbsentSlot {
     is_lost: bool,
     /// What was known about the file itself. The loss of its disk says nothing about that.
     condition: Condition,
-    /// The volume had no records at the restart check, so the file may never have been created.
+    /// Whether the restart check did not require the file to exist.
     is_optional: bool,
 }
 
@@ -121,7 +121,7 @@ impl Store {
                 }
                 table.files.get(&id).cloned()
             };
-            if let Some(slot) = slot.filter(|_| !is_optional) {
+            if let Some(slot) = slot {
                 check_slot(&slot, requirement).await;
             }
         }

@@ -117,6 +117,17 @@ fn replacement_with_only_holes_is_evidence_although_its_slot_is_lost() {
 }
 
 #[test]
+fn holder_that_missed_the_first_append_keeps_its_slot() {
+    let mut evidence = create_evidence(&[(1, 0..100)]);
+    Arc::make_mut(evidence.entry.as_mut().unwrap()).committed_length = 0;
+    evidence.files[0].runs.clear();
+    evidence.files[0].witnessed_length = Some(0);
+    let slot = &evidence.reconcile_volume().unwrap().volume.slots[0];
+    assert_eq!(slot.state, SlotState::Active);
+    assert_eq!(list_bounds(&slot.damaged), [(0, 100)]);
+}
+
+#[test]
 fn volume_is_empty_only_if_more_files_than_the_tolerance_witness_it() {
     let mut evidence = create_evidence(&[]);
     Arc::make_mut(evidence.entry.as_mut().unwrap()).committed_length = 0;
