@@ -46,5 +46,5 @@ the whole check without any exception. File data that a key refers to is never m
 
 A model review found the first form of this change weaker than the old check. It stopped at the zeroed record, so the scrub could repair
 later damage, or replace a destroyed manifest copy, before either was seen. Every other record and every key's manifest copy are now
-checked before the scrub. One weakness remains: after it wipes absent holders, the harness finalizes every unreconciled volume, which
-would hide a stuck reconciler in those rounds.
+checked before the scrub. After it wipes absent holders, the harness finalizes a volume only if its reconciler waits for slot files, so
+that it hides no other reason.

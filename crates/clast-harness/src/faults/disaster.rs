@@ -15,7 +15,6 @@ use super::inject::{HealStep, exclude_names};
 use super::plan::FaultKind;
 use super::reports::{RaftGroup, Volume};
 use super::schedule::draw_duration;
-use super::shim::DISK_COUNT;
 use super::testbed::Testbed;
 use super::unfinished_work::DEFAULT_REPAIR_RATE;
 use super::write_methods::WriteMethod;
@@ -272,30 +271,14 @@ impl Testbed {
         let mut wiped_volumes = BTreeSet::new();
         if is_tolerated && rng.random() && !absent.is_empty() {
             self.kill_processes(absent);
-            wiped_volumes = self.list_stored_volumes(absent);
+            wiped_volumes.extend(
+                self.list_stored_files(absent)
+                    .iter()
+                    .map(|file| file.volume),
+            );
             self.wipe_nodes(absent)?;
         }
         self.start_with_variables(absent, &DEFAULT_BOOTSTRAP);
         Ok(wiped_volumes)
-    }
-
-    /// Returns the volumes that have a slot file on one of `nodes`.
-    fn list_stored_volumes(&self, nodes: &[String]) -> BTreeSet<u64> {
-        let mut ids = BTreeSet::new();
-        for machine in nodes.iter().map(|name| self.get_machine(name)) {
-            let directories = (0..DISK_COUNT).map(|disk| machine.get_disk_directory(disk));
-            let listings =
-                directories.flat_map(|directory| fs::read_dir(directory.join("volumes")));
-            ids.extend(listings.flatten().flatten().filter_map(|entry| {
-                entry
-                    .file_name()
-                    .to_str()?
-                    .split_once('-')?
-                    .0
-                    .parse::<u64>()
-                    .ok()
-            }));
-        }
-        ids
     }
 }

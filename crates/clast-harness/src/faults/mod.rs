@@ -11,6 +11,7 @@ mod disks;
 mod health;
 mod history;
 mod inject;
+mod interrupted_appends;
 mod manifest_copies;
 mod plan;
 mod processes;

@@ -55,7 +55,7 @@ impl Testbed {
             .await
     }
 
-    /// Recovers the lost groups. Losses are accepted, or the `absent` nodes started, only beyond the tolerance.
+    /// Recovers the lost groups. The `absent` nodes are started, or absent keys allowed, only beyond the tolerance.
     pub async fn recover_groups(
         &mut self,
         absent: &[String],
@@ -95,8 +95,17 @@ impl Testbed {
         } else {
             "recoveries without some holders"
         };
+        let mut interrupted_append_count = 0;
         let complete_recovery = async || {
-            if let Some(report) = self.run_recovery_command::<Report>(&options).await? {
+            let mut report = self.run_recovery_command::<Report>(&options).await?;
+            // The checker allows no absent key, so the option cannot hide a real loss.
+            if report.as_ref().is_some_and(|report| {
+                !report.is_complete && self.has_only_interrupted_appends(&report.losses)
+            }) {
+                interrupted_append_count += 1;
+                report = (self.run_recovery_command(&["--apply", "--accept-data-loss"])).await?;
+            }
+            if let Some(report) = report {
                 ensure!(
                     report.is_complete,
                     "`cluster recover` reports losses: {:.1000}",
@@ -109,6 +118,8 @@ impl Testbed {
             .wait_until(ViolationKind::NoRecovery, RETRY_TIMEOUT, complete_recovery)
             .await?;
         self.counts.add_observations(label, 1);
+        (self.counts)
+            .add_observations("reports of an interrupted append", interrupted_append_count);
         Ok(())
     }
 
@@ -134,16 +145,43 @@ impl Testbed {
         Ok(())
     }
 
-    /// Finalizes those of the volumes `ids` that are unreconciled.
+    /// Finalizes those of the volumes `ids` that wait for missing slot files. Any other reason must end
+    /// without an operator.
     pub async fn finalize_volumes(&self, ids: &BTreeSet<u64>) -> Result<(), Violation> {
         let volumes: Vec<Volume> = self.wait_for_report("volumes", &[]).await?;
         for volume in volumes
             .iter()
             .filter(|volume| volume.is_unreconciled && ids.contains(&volume.id))
         {
+            let check_reason = async || self.check_wait_reason(volume.id).await;
+            (self.workload.history)
+                .wait_until(ViolationKind::NoRecovery, RECOVERY_TIMEOUT, check_reason)
+                .await?;
             let id = volume.id.to_string();
             (self.retry_command(&["volume", "finalize", &id, "--accept-data-loss"])).await?;
         }
+        Ok(())
+    }
+
+    /// Fails unless volume `id` is reconciled, or its latest attempt lacked slot files. Status explains
+    /// only a few volumes, so the reason is read from the gateways' logs.
+    async fn check_wait_reason(&self, id: u64) -> anyhow::Result<()> {
+        if !self.fetch_volume(id).await?.is_unreconciled {
+            return Ok(());
+        }
+        let (prefix, mut lines) = (format!("will be retried volume={id} reason="), Vec::new());
+        for name in &self.gateways {
+            let log = self.read_current_log(name)?;
+            let is_attempt =
+                |line: &&str| line.contains("reconciliation") && line.contains(&prefix);
+            lines.extend(log.lines().rfind(is_attempt).map(str::to_owned));
+        }
+        // Each line starts with its time.
+        let latest = lines.into_iter().max().unwrap_or_default();
+        ensure!(
+            latest.contains("no node has shown the file"),
+            "volume {id} is unreconciled, but does not wait for slot files: {latest:?}"
+        );
         Ok(())
     }
 

@@ -1,0 +1,117 @@
+//! Recognizes the one report of a loss that a recovery cannot avoid within the tolerance.
+//!
+//! If an interrupted append reached all but a few of the reachable holders, their files are the same as
+//! after an acknowledged one and the return of a few old disks. That is a loss, so it must be reported.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use serde::Deserialize;
+
+use super::shim::DISK_COUNT;
+use super::storage::SLOT_HEADER_LENGTH;
+use super::testbed::Testbed;
+
+/// An entry of `losses.unreadable_ranges`.
+#[derive(Deserialize)]
+struct UnreadableRange {
+    volume: u64,
+    end: u64,
+}
+
+/// A slot file on a node's disk.
+pub(super) struct StoredFile {
+    pub volume: u64,
+    slot: usize,
+    /// Without the header.
+    length: u64,
+}
+
+impl Testbed {
+    /// Returns the slot files of `nodes`, whether current, staged or superseded.
+    pub(super) fn list_stored_files(&self, nodes: &[String]) -> Vec<StoredFile> {
+        let parse_entry = |entry: fs::DirEntry| {
+            let name = entry.file_name().into_string().ok()?;
+            let mut fields = name.split('-');
+            Some(StoredFile {
+                volume: fields.next()?.parse().ok()?,
+                slot: fields.next()?.parse().ok()?,
+                length: (entry.metadata().ok()?.len()).saturating_sub(SLOT_HEADER_LENGTH as u64),
+            })
+        };
+        let mut files = Vec::new();
+        for machine in nodes.iter().map(|name| self.get_machine(name)) {
+            let directories = (0..DISK_COUNT).map(|disk| machine.get_disk_directory(disk));
+            let listings =
+                directories.flat_map(|directory| fs::read_dir(directory.join("volumes")));
+            files.extend(listings.flatten().flatten().filter_map(parse_entry));
+        }
+        files
+    }
+
+    /// Returns whether `losses` has only ranges, and the running nodes' files show each to be such an append.
+    pub(super) fn has_only_interrupted_appends(
+        &self,
+        losses: &BTreeMap<String, Vec<serde_json::Value>>,
+    ) -> bool {
+        let running = Vec::from_iter(self.find_running(&self.nodes).into_keys());
+        let files = self.list_stored_files(&running);
+        let is_explained = |kind: &str, loss: &serde_json::Value| {
+            kind == "unreadable_ranges"
+                && UnreadableRange::deserialize(loss).is_ok_and(|range| {
+                    let (slot_count, tolerance) =
+                        (self.profile.slot_count(), self.profile.tolerance());
+                    is_ambiguous_tail(slot_count, tolerance, &files, &range)
+                })
+        };
+        (losses.iter()).all(|(kind, losses)| losses.iter().all(|loss| is_explained(kind, loss)))
+    }
+}
+
+/// Returns whether a slot has no file in `files`, between 1 and `tolerance` slots end before the end of
+/// `range`, and most of those in `files` reach it.
+fn is_ambiguous_tail(
+    slot_count: usize,
+    tolerance: usize,
+    files: &[StoredFile],
+    range: &UnreadableRange,
+) -> bool {
+    let mut slot_lengths = BTreeMap::new();
+    for file in files.iter().filter(|file| file.volume == range.volume) {
+        let length = slot_lengths.entry(file.slot).or_default();
+        *length = file.length.max(*length);
+    }
+    let lengths = slot_lengths.values();
+    let short_count = lengths.filter(|&&length| length < range.end).count();
+    slot_lengths.len() < slot_count
+        && (1..=tolerance).contains(&short_count)
+        && 2 * short_count < slot_lengths.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_tail_that_a_few_files_lack_beside_absent_holders_is_ambiguous() {
+        let range = UnreadableRange {
+            volume: 1,
+            end: 1024,
+        };
+        for (short_count, file_count, expected) in [
+            (2, 6, true),
+            (0, 6, false),
+            (3, 6, false),
+            (4, 8, false),
+            (2, 9, false),
+        ] {
+            let files = Vec::from_iter((0..file_count).map(|slot| StoredFile {
+                volume: 1,
+                slot,
+                length: if slot < short_count { 512 } else { 1024 },
+            }));
+            let is_ambiguous = is_ambiguous_tail(9, 3, &files, &range);
+            assert_eq!(is_ambiguous, expected, "{short_count} of {file_count}");
+        }
+    }
+}
