@@ -92,8 +92,14 @@ async fn recover_from_backup(volume_size_option: &str, restarts_gateway: bool) {
         .with_query("end", "2024-01-02");
     let export = Request::new(Method::GET, "/clast-admin/v1/keys/export");
     for request in [Request::new(Method::GET, "/archive/0"), query, export] {
-        let error = client.send_request(&request).await.unwrap_err();
-        assert_eq!(error.status(), Some(http::StatusCode::SERVICE_UNAVAILABLE));
+        // A running gateway may find the proof just before the rollback makes it restart.
+        let mut status = None;
+        wait_until("the gateway answers", async || {
+            status = client.send_request(&request).await.unwrap_err().status();
+            status.is_some()
+        })
+        .await;
+        assert_eq!(status, Some(http::StatusCode::SERVICE_UNAVAILABLE));
     }
     let overwrite = client.put_object(BUCKET, "4", "other".into()).await;
     assert!(overwrite.is_err_and(|error| error.is_retryable()));
