@@ -9,15 +9,14 @@ without a tail than the tolerance, or by enough files to decode the tail. An unk
 tolerance have answered. A node that lacks a file of its slots counts as absent. A volume ID that the table lacks is now a proof too, because repairs
 can use up the generations that were the only one.
 
-The cost: a gateway that starts while 38 nodes, or most holders of a volume, are absent frees no chunks until they return or are being removed. An independent tester (a model) found that nothing reported this, so
+The cost: a gateway that starts while most holders of a volume are absent frees no chunks until they return or are being removed. [Other absent nodes](site-outage-stopped-releases.md) matter only without volume marks. An independent tester (a model) found that nothing reported this, so
 status now has a notice. Nothing can tell
 destroyed nodes from absent ones, so `volume finalize` and `--ignore-absent-nodes` take the operator's word.
 
 That left two cases. If all holders of the newer volumes joined after the backup, no known node had a trace of them. And a volume that was created while they were absent
 took the ID and the generations of theirs, which erased the proof and lost their keys. From format 17, gateways therefore store a signed mark of the newest volume in the data
-directories of the voters of `cluster`, a majority of which a restore needs. It costs one synced write per voter and volume. The mark follows the creation by up to a second. Making the
-first append wait for it was rejected, because a voter's hung data disk would then delay writes.
+directories of the voters of `cluster`, a majority of which a restore needs. It costs one synced write per voter and volume.
 
-Keys in the tail of a known volume still get 404 while too few of its holders are up to decode it. Nothing is freed meanwhile.
+Keys in the tail of a known volume [get 503](undecodable-tail-after-restore.md) while too few of its holders are up to decode it.
 
 Tests: `test_nothing_is_freed_while_absent_nodes_may_have_newer_files` and `test_backup_is_detected_without_the_files_of_newer_volumes`. The first was seen to fail with the unfixed program; the second waits for marks, which that program does not write.

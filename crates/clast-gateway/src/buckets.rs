@@ -52,9 +52,12 @@ impl Buckets {
 
     /// Looks up the bucket `name`. `None` is linearizable.
     pub async fn find_bucket(&self, name: &str) -> Result<Option<Bucket>, MetadataError> {
-        self.cluster
-            .find_in_view(|view| view.get_bucket(name).cloned())
-            .await
+        let lookup = (self.cluster).find_in_view(|view| view.get_bucket(name).cloned());
+        let bucket = lookup.await?;
+        if bucket.is_none() {
+            self.access_clock.history.check_suspicion()?;
+        }
+        Ok(bucket)
     }
 
     /// Commits `command` and applies it to this gateway.
@@ -101,7 +104,7 @@ impl Buckets {
 
     /// Lists all buckets in name order. The result is linearizable.
     pub async fn list_buckets(&self) -> Result<Vec<Bucket>, MetadataError> {
-        self.access_clock.history.confirm_history().await?;
+        self.access_clock.history.confirm_absence().await?;
         let view = self.cluster.refresh_view().await?;
         Ok(view.buckets().cloned().collect())
     }

@@ -121,6 +121,7 @@ pub(crate) fn start_gateway(
     workers.extend(repair::create_workers(
         &cluster,
         repair_config,
+        &history,
         &peer_health,
         &certifier,
         &finding_counters,

@@ -16,9 +16,9 @@ use clast_protocol::record::get_record_length;
 use clast_protocol::{
     Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, Combine, CountHoleBytes,
     DISK_PROBE_TIMEOUT, Deallocate, DeleteSlot, Deliver, EndTrace, FindSlotHeaders, FinishTransfer,
-    GetMetrics, IoClass, IoReport, ListSlotHeaders, ListSlots, MAX_READ_LENGTH, NodeMetrics,
-    NodeReport, NodeTimes, OpenSlot, Probe, ProbeDisks, Read, ReadSource, Recode, RepairTraffic,
-    RunChain, SlotError, SurveySlot,
+    GetElapsedTime, GetMetrics, IoClass, IoReport, ListSlotHeaders, ListSlots, MAX_READ_LENGTH,
+    NodeMetrics, NodeReport, NodeTimes, OpenSlot, Probe, ProbeDisks, Read, ReadSource, Recode,
+    RepairTraffic, RunChain, SlotError, SurveySlot,
 };
 use clast_raft::RaftClient;
 use clast_rpc::{Bundle, Client, Identity, Method, Payload, Router};
@@ -50,6 +50,7 @@ pub struct StorageNode {
     /// Set by each probe.
     pub(crate) was_probed: AtomicBool,
     pub(crate) is_stopping: AtomicBool,
+    pub(crate) start_time: Instant,
     boot_id: u64,
     request_counters: RequestCounters,
     has_checked_slots: AtomicBool,
@@ -83,6 +84,7 @@ impl StorageNode {
             repair_traffic: Mutex::default(),
             was_probed: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
+            start_time: Instant::now(),
             boot_id: rand::random(),
             request_counters: RequestCounters::default(),
             has_checked_slots: AtomicBool::new(false),
@@ -175,6 +177,9 @@ impl StorageNode {
         });
         self.register_method(router, async |node, _, request: CountHoleBytes, _| {
             add_empty_payload(node.count_hole_bytes(request).await)
+        });
+        self.register_method(router, async |node, _, request: GetElapsedTime, _| {
+            add_empty_payload(node.get_elapsed_time(request))
         });
         self.register_chain_methods(router);
         self.register_trace_methods(router);

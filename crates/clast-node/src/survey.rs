@@ -1,11 +1,13 @@
 //! Describes a slot file's records without a volume entry.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use clast_planner::SlotFileId;
 use clast_protocol::record::{Record, get_record_length};
 use clast_protocol::{
-    CountHoleBytes, IoClass, SURVEY_WINDOW_LENGTH, SlotError, SlotHeader, SlotSurvey, SurveySlot,
+    CountHoleBytes, GetElapsedTime, IoClass, SURVEY_WINDOW_LENGTH, SlotError, SlotHeader,
+    SlotSurvey, SurveySlot,
 };
 
 use crate::StorageNode;
@@ -31,9 +33,18 @@ impl StorageNode {
             slot_file: slot.id(),
             length: slot.length(),
             write_epoch: slot.get_write_epoch(),
-            was_opened: slot.was_opened(),
+            was_opened: slot.get_open_time().is_some(),
         });
         Ok(headers.collect())
+    }
+
+    /// Implements [`GetElapsedTime`].
+    pub(crate) fn get_elapsed_time(&self, request: GetElapsedTime) -> Result<Duration, SlotError> {
+        let time = match request.slot_file {
+            Some(id) => self.get_slot(id)?.get_open_time(),
+            None => Some(self.start_time),
+        };
+        Ok(time.ok_or(SlotError::NotFound)?.elapsed())
     }
 
     /// Implements [`CountHoleBytes`].

@@ -124,6 +124,10 @@ impl Objects {
         completion: Option<CompletionRequest>,
     ) -> Result<Committed, ObjectError> {
         self.history.confirm_history().await?;
+        if self.history.check_suspicion().is_err() {
+            // This fails for an absent key, which may have other bytes in a lost history.
+            (self.get_manifest(&proposal.manifest.bucket, &proposal.manifest.key)).await?;
+        }
         #[cfg(feature = "fault-injection")]
         crate::faults::wait_while_set("pause_reservation").await;
         proposal.manifest.created_at = Timestamp::now();

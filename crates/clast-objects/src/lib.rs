@@ -157,6 +157,7 @@ impl Objects {
     /// Succeeds if a write would: a volume is open, and every Raft group has a quorum with free space.
     pub async fn check_ready(&self) -> Result<(), ObjectError> {
         self.check_writable()?;
+        self.history.check_suspicion()?;
         // A listing reads every catalog shard.
         let request = ListRequest {
             bucket: String::new(),
@@ -216,12 +217,17 @@ impl Objects {
         }
         let manifest = self.cluster.metadata.get_manifest(bucket, key).await?;
         if manifest.is_none() {
-            self.history.confirm_history().await?;
+            self.history.confirm_absence().await?;
         }
         #[cfg(feature = "fault-injection")]
         let manifest = faults::cache_absence(key, manifest);
         let accept_manifest = |manifest| self.accept_manifest(bucket, key, manifest);
         manifest.map(accept_manifest).transpose()
+    }
+
+    /// Fails unless a key that the catalog lacks is known to be absent.
+    pub async fn confirm_absence(&self) -> Result<(), ObjectError> {
+        Ok(self.history.confirm_absence().await?)
     }
 
     /// Returns the latest revision of `manifest`, or `manifest` itself if its shard does not answer.
@@ -245,7 +251,7 @@ impl Objects {
         &self,
         request: &ListRequest,
     ) -> Result<Listing<ObjectSummary>, ObjectError> {
-        self.history.confirm_history().await?;
+        self.history.confirm_absence().await?;
         let mut listing = self.cluster.metadata.list_objects(request).await?;
         // The shards omit withdrawn keys too, unless a recovery has lost the withdrawal.
         let view = self.cluster.get_view();

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use clast_planner::{Generation, SlotFileId, VolumeId, WriteEpoch};
 use serde::{Deserialize, Serialize};
@@ -80,3 +81,13 @@ pub struct CountHoleBytes {
 
 define_method!(CountHoleBytes => Result<u64, SlotError>,
     id: 372, lane: Bulk, caller: Gateway, cancellable: true);
+
+/// Returns how long the node's process has been running or, with `slot_file`, how long ago it last opened
+/// that file for appends. Every node has this method once format 18 is active.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetElapsedTime {
+    pub slot_file: Option<SlotFileId>,
+}
+
+define_method!(GetElapsedTime => Result<Duration, SlotError>,
+    id: 374, lane: Control, caller: Gateway, cancellable: true);

@@ -1,10 +1,14 @@
 //! Stops changes to slot files while the metadata is known to be older than they are.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use clast_metadata::{MetadataClient, MetadataError};
+use clast_planner::VolumeId;
 use tokio::sync::watch;
 use tokio::time::timeout;
+
+use crate::names::format_names;
 
 /// Covers the check that follows the return of a node.
 const CONCLUSION_TIMEOUT: Duration = Duration::from_secs(6);
@@ -17,6 +21,12 @@ pub enum HistoryState {
     /// No reachable slot file contradicts the metadata, but too many are unchecked to rule it out.
     /// Has a description of what is unchecked.
     Inconclusive(String),
+    /// Like [`Self::Inconclusive`], and the tails of `volumes` have manifest copies that a lost history may
+    /// have published. Too few of their holders run to decode them.
+    Suspected {
+        reason: String,
+        volumes: BTreeSet<VolumeId>,
+    },
     /// The checked slot files rule out a lost history, or an operator has given up the others.
     Consistent,
     /// Has a description of the proof. Final, because a recovery restarts the process.
@@ -31,10 +41,8 @@ impl HistoryGuard {
     /// Records the `result` of a check. Only a proof of a lost history replaces a conclusive result.
     pub fn record_result(&self, result: HistoryState) {
         self.0.send_modify(|state| {
-            if matches!(
-                state,
-                HistoryState::Unchecked | HistoryState::Inconclusive(_)
-            ) || matches!(result, HistoryState::Lost(_))
+            if !matches!(state, HistoryState::Consistent | HistoryState::Lost(_))
+                || matches!(result, HistoryState::Lost(_))
             {
                 *state = result;
             }
@@ -81,7 +89,9 @@ impl HistoryGuard {
         timeout(CONCLUSION_TIMEOUT, conclusion).await.err()?;
         match &*self.0.borrow() {
             HistoryState::Unchecked => Some("the first check has not ended".to_owned()),
-            HistoryState::Inconclusive(reason) => Some(reason.clone()),
+            HistoryState::Inconclusive(reason) | HistoryState::Suspected { reason, .. } => {
+                Some(reason.clone())
+            }
             HistoryState::Consistent | HistoryState::Lost(_) => None,
         }
     }
@@ -93,12 +103,40 @@ impl HistoryGuard {
         self.check_history()
     }
 
+    /// Like [`Self::confirm_history`], for an answer that depends on the absence of a key or a bucket.
+    pub async fn confirm_absence(&self) -> Result<(), MetadataError> {
+        self.confirm_history().await?;
+        self.check_suspicion()
+    }
+
+    /// Fails while the catalog may lack keys whose manifest copies cannot be decoded.
+    pub fn check_suspicion(&self) -> Result<(), MetadataError> {
+        let HistoryState::Suspected { reason, volumes } = &*self.0.borrow() else {
+            return Ok(());
+        };
+        let volumes = Vec::from_iter(volumes.iter().map(VolumeId::to_string));
+        Err(MetadataError::Unavailable(format!(
+            "The metadata may be from a backup, so listings, time queries and unknown keys are refused: \
+             too few holders run to decode the manifest copies at the end of volume {}, and {reason}. \
+             Start or remove the absent nodes.",
+            format_names(volumes.iter()).unwrap_or_default()
+        )))
+    }
+
+    /// Returns whether the tail of `volume` causes [`HistoryState::Suspected`].
+    pub fn is_volume_suspected(&self, volume: VolumeId) -> bool {
+        matches!(&*self.0.borrow(), HistoryState::Suspected { volumes, .. } if volumes.contains(&volume))
+    }
+
     pub(crate) async fn wait_for_history(&self, predicate: impl FnMut(&HistoryState) -> bool) {
         drop(self.0.subscribe().wait_for(predicate).await);
     }
 
     /// Returns the status notice, while an inconclusive result keeps this gateway from freeing space.
     pub fn format_inconclusive_history(&self) -> Option<String> {
+        if let Err(MetadataError::Unavailable(message)) = self.check_suspicion() {
+            return Some(message);
+        }
         let HistoryState::Inconclusive(reason) = &*self.0.borrow() else {
             return None;
         };

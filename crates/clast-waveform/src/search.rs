@@ -224,6 +224,7 @@ impl Waveforms {
         search: &Search,
         margin: f64,
     ) -> Result<BTreeMap<Channel, ChannelMatch>, WaveformError> {
+        self.objects.confirm_absence().await?;
         // The catalog's selectors are a second copy.
         search
             .permit

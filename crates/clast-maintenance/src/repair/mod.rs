@@ -59,6 +59,7 @@ use clast_protocol::IoClass;
 use clast_rpc::FormatVersion;
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::{ClusterHandle, is_assigned, wait_for_view};
+use clast_runtime::history::HistoryGuard;
 use clast_runtime::peers::PeerHealth;
 use clast_runtime::worker::{TaskGroup, Worker};
 use parking_lot::Mutex;
@@ -114,6 +115,7 @@ fn may_omit_ranges(cluster: &ClusterHandle) -> bool {
 
 /// The state that all repairs of this gateway share.
 struct Coordinator {
+    history: HistoryGuard,
     cluster: Arc<ClusterHandle>,
     delays: RepairDelays,
     peer_health: PeerHealth,
@@ -152,9 +154,11 @@ pub struct RepairConfig {
 }
 
 /// Returns the workers that repair and move slots, and delete superseded slot files.
+#[allow(clippy::too_many_arguments)]
 pub fn create_workers(
     cluster: &Arc<ClusterHandle>,
     config: RepairConfig,
+    history: &HistoryGuard,
     peer_health: &PeerHealth,
     certifier: &Arc<Certifier>,
     finding_counters: &FindingCounters,
@@ -165,6 +169,7 @@ pub fn create_workers(
     let unstable_nodes = UnstableNodes::default();
     let coordinator = Arc::new(Coordinator {
         cluster: cluster.clone(),
+        history: history.clone(),
         delays: config.delays,
         peer_health: peer_health.clone(),
         finding_counters: finding_counters.clone(),

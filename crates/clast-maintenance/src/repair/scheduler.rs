@@ -252,9 +252,13 @@ impl Scheduler {
     fn spawn_worker(&mut self, volume: VolumeId) {
         self.queue.remove_volume(volume);
         let (coordinator, start_time) = (Arc::clone(&self.coordinator), Timestamp::now());
-        let task = self
-            .tasks
-            .spawn(async move { coordinator.repair_volume(volume).await });
+        let task = self.tasks.spawn(async move {
+            // New files would lack the tail, and would supersede the files that can prove a lost history.
+            if coordinator.history.is_volume_suspected(volume) {
+                coordinator.history.check_suspicion()?;
+            }
+            coordinator.repair_volume(volume).await
+        });
         self.running_volumes.insert(
             task.id(),
             Attempt {

@@ -113,7 +113,7 @@ impl SlotFile {
             _ => self.start_write_epoch(&mut writer, write_epoch, length, optional_tail_length)?,
         }
         writer.mode = WriteMode::Appending;
-        self.was_opened.store(true, Ordering::Relaxed);
+        *self.open_time.lock() = Some(Instant::now());
         Ok(())
     }
 

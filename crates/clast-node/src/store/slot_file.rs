@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::time::Instant;
 
 use clast_planner::{SlotFileId, WriteEpoch};
 use clast_protocol::{IoClass, SlotError};
@@ -76,7 +77,7 @@ pub struct SlotFile {
     write_epoch: AtomicU32,
     pub(super) state: FileState,
     is_created: AtomicBool,
-    pub(super) was_opened: AtomicBool,
+    pub(super) open_time: Mutex<Option<Instant>>,
     pub(super) read_errors: Mutex<ReadErrors>,
     writer: Mutex<Writer>,
     pub(super) append_queue: Mutex<AppendQueue>,
@@ -94,7 +95,7 @@ impl SlotFile {
             write_epoch: AtomicU32::new(WriteEpoch::default().0),
             state: FileState::default(),
             is_created: AtomicBool::new(false),
-            was_opened: AtomicBool::new(false),
+            open_time: Mutex::default(),
             read_errors: Mutex::default(),
             writer: Mutex::new(Writer {
                 write_epoch: WriteEpoch::default(),
@@ -147,9 +148,9 @@ impl SlotFile {
         !self.meets_condition(Condition::Intact)
     }
 
-    /// Returns whether this process has opened the file for appends.
-    pub fn was_opened(&self) -> bool {
-        self.was_opened.load(Ordering::Relaxed)
+    /// Returns when this process last opened the file for appends, if it has.
+    pub fn get_open_time(&self) -> Option<Instant> {
+        *self.open_time.lock()
     }
 
     /// Returns the header's write epoch.

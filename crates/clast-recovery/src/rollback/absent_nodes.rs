@@ -11,24 +11,45 @@ use clast_planner::{DiskState, Membership, Node, NodeId, SlotState, Volume};
 
 use super::proof::SlotFileSurvey;
 
-/// Returns the absent nodes if they could hold the only proof of a lost history, and otherwise none.
+/// The nodes that a survey lacks, and what their files could prove.
+#[derive(Default)]
+pub(super) struct AbsentNodes<'a> {
+    pub nodes: Vec<&'a Node>,
+    /// Whether they could complete a proof from a known volume, or one that a listed file has begun.
+    pub may_complete_proof: bool,
+    /// Whether they could be nearly all holders of a volume that the table lacks.
+    pub may_hold_unknown_volume: bool,
+    /// The volumes with a listed tail that they could make decodable, and with more failed slots than the tolerance.
+    pub undecodable_volumes: Vec<&'a Volume>,
+}
+
 /// `survey` has given no proof, and has the files of `listed_nodes`.
-pub(super) fn list_required_nodes<'a>(
+pub(super) fn assess_absent_nodes<'a>(
     profile: Profile,
     view: &'a ClusterView,
     survey: &SlotFileSurvey,
     listed_nodes: &BTreeSet<NodeId>,
-) -> Vec<&'a Node> {
+) -> AbsentNodes<'a> {
     // An operator has given up the others.
-    let mut absent_nodes = Vec::from_iter(view.topology().nodes().filter(|node| {
+    let nodes = Vec::from_iter(view.topology().nodes().filter(|node| {
         !matches!(node.membership, Membership::Removing | Membership::Removed)
             && (!listed_nodes.contains(&node.id)
                 || (node.disks.entries.iter())
                     .any(|disk| matches!(disk.state, DiskState::Stalled | DiskState::Missing)))
     }));
-    let absent_ids = BTreeSet::from_iter(absent_nodes.iter().map(|node| node.id));
-    let may_hide_copy = |volume: &Volume| {
-        let slots = volume.iter_slots().map(|(index, slot)| {
+    if nodes.is_empty() {
+        return AbsentNodes::default();
+    }
+    let absent_ids = BTreeSet::from_iter(nodes.iter().map(|node| node.id));
+    let witness_count = survey.count_nodes_with_unissued_numbers(view);
+    let mut result = AbsentNodes {
+        may_complete_proof: witness_count > 0 && nodes.len() + witness_count > profile.tolerance(),
+        may_hold_unknown_volume: nodes.len() + profile.tolerance() >= profile.slot_count(),
+        undecodable_volumes: Vec::new(),
+        nodes,
+    };
+    for volume in view.archive_volumes() {
+        let slots = Vec::from_iter(volume.iter_slots().map(|(index, slot)| {
             if absent_ids.contains(&slot.node) {
                 SlotEvidence::Absent
             } else if slot.state != SlotState::Active || !listed_nodes.contains(&slot.node) {
@@ -38,19 +59,18 @@ pub(super) fn list_required_nodes<'a>(
             } else {
                 SlotEvidence::NoTail
             }
-        });
-        may_hide_tail(profile, &Vec::from_iter(slots), |rows| {
+        }));
+        if may_hide_tail(profile, &slots, |rows| {
             volume.matrix.is_decodable_from(rows)
-        })
-    };
-    let witness_count = survey.count_nodes_with_unissued_numbers(view);
-    if absent_ids.is_empty()
-        || !(may_hide_volume(profile, absent_ids.len(), witness_count)
-            || view.archive_volumes().any(|volume| may_hide_copy(volume)))
-    {
-        absent_nodes.clear();
+        }) {
+            result.may_complete_proof = true;
+            // An operator has accepted that the keys of an unreconciled volume are missing.
+            if is_tail_suspicious(profile, &slots) && !volume.is_unreconciled() {
+                result.undecodable_volumes.push(volume);
+            }
+        }
     }
-    absent_nodes
+    result
 }
 
 /// What the file of a slot shows about the records beyond the committed length.
@@ -76,11 +96,12 @@ fn may_hide_tail(
         && is_decodable(select_rows(&[SlotEvidence::Tail, SlotEvidence::Absent]))
 }
 
-/// Returns whether a volume that the table lacks can have too few listed holders for a proof.
-/// `witness_count` nodes have shown such a file.
-fn may_hide_volume(profile: Profile, absent_count: usize, witness_count: usize) -> bool {
-    absent_count + profile.tolerance() >= profile.slot_count()
-        || (witness_count > 0 && absent_count + witness_count > profile.tolerance())
+/// Returns whether one of `slots` has a tail, and more have failed than the tolerance. With fewer failures, a tail
+/// is undecodable only because running holders lack it, so it was never committed.
+fn is_tail_suspicious(profile: Profile, slots: &[SlotEvidence]) -> bool {
+    let failed_slots = (slots.iter())
+        .filter(|slot| matches!(slot, SlotEvidence::Absent | SlotEvidence::Destroyed));
+    slots.contains(&SlotEvidence::Tail) && failed_slots.count() > profile.tolerance()
 }
 
 #[cfg(test)]
@@ -107,12 +128,17 @@ mod tests {
     }
 
     #[test]
-    fn unknown_volume_is_ruled_out_if_a_proof_would_be_visible() {
-        for (absent_count, witness_count, expected) in
-            [(37, 0, false), (38, 0, true), (9, 1, false), (10, 1, true)]
-        {
-            let result = may_hide_volume(Profile::DEFAULT, absent_count, witness_count);
-            assert_eq!(result, expected, "{absent_count}, {witness_count}");
+    fn tail_is_suspicious_only_with_more_failed_slots_than_the_tolerance() {
+        for (counts, expected) in [
+            ([8, 30, 10, 0], false),
+            ([7, 30, 10, 1], true),
+            ([0, 1, 47, 0], true),
+            ([10, 0, 38, 0], false),
+        ] {
+            let kinds = [NoTail, Tail, Absent, Destroyed].into_iter().zip(counts);
+            let slots = Vec::from_iter(kinds.flat_map(|(kind, count)| vec![kind; count]));
+            let result = is_tail_suspicious(Profile::DEFAULT, &slots);
+            assert_eq!(result, expected, "{counts:?}");
         }
     }
 }

@@ -8,6 +8,7 @@
 //! A shard that is older than `cluster` leaves no such trace. Its [position](clast_metadata::ShardPosition) shows it.
 
 mod absent_nodes;
+mod cold_start;
 mod copies;
 mod open_cluster;
 mod proof;
@@ -20,17 +21,20 @@ use std::time::Duration;
 use async_trait::async_trait;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{Node, NodeId, VolumeId};
-use clast_runtime::cluster::ClusterHandle;
+use clast_rpc::FormatVersion;
+use clast_runtime::cluster::{ClusterHandle, get_peer};
 use clast_runtime::history::{HistoryGuard, HistoryState};
 use clast_runtime::names::format_names;
 use clast_stripes::write::HolderCheck;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::absent_nodes::list_required_nodes;
+use self::absent_nodes::assess_absent_nodes;
+use self::cold_start::may_precede_cold_start;
 pub(crate) use self::copies::compare_with_shard;
 pub(crate) use self::open_cluster::{TailAction, examine_tails};
 use self::proof::{Comparison, SlotFileSurvey};
 use super::slot_files::iter_live_nodes;
+use super::volume_marks::{compare_marks_of_nodes, store_volume_mark};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a starting gateway waits for enough nodes and shards to complete its first check.
@@ -106,11 +110,15 @@ impl HistoryChecker {
             let mut delay = POLL_INTERVAL;
             if is_complete || Instant::now() >= deadline {
                 delay = MIN_CHECK_INTERVAL;
-                if has_failed {
-                    let reason = "the tail of a volume could not be examined".to_owned();
-                    (self.history).record_result(HistoryState::Inconclusive(reason));
-                } else if !self.history.is_history_consistent() {
-                    (self.history).record_result(self.assess_survey(&last_survey, &listed_nodes));
+                // Returning holders end a suspicion only once their tails have been examined.
+                let keeps_suspicion = has_failed && self.history.check_suspicion().is_err();
+                if !keeps_suspicion && !self.history.is_history_consistent() {
+                    let mut result = self.assess_survey(&last_survey, &listed_nodes).await;
+                    if has_failed && !matches!(result, HistoryState::Suspected { .. }) {
+                        let reason = "the tail of a volume could not be examined".to_owned();
+                        result = HistoryState::Inconclusive(reason);
+                    }
+                    self.history.record_result(result);
                 }
             }
             let (_, result) = tokio::join!(
@@ -124,19 +132,53 @@ impl HistoryChecker {
     }
 
     /// Returns the result of a `survey` of `listed_nodes` that has given no proof.
-    fn assess_survey(
+    async fn assess_survey(
         &self,
         survey: &SlotFileSurvey,
         listed_nodes: &BTreeSet<NodeId>,
     ) -> HistoryState {
-        let view = self.cluster.get_view();
-        let nodes = list_required_nodes(self.cluster.profile, &view, survey, listed_nodes);
-        match format_names(nodes.iter().map(|node| &node.name)) {
-            Some(names) => HistoryState::Inconclusive(format!(
-                "these nodes have not shown all their slot files: {names}"
-            )),
-            None => HistoryState::Consistent,
+        let (cluster, view) = (&*self.cluster, self.cluster.get_view());
+        let absent = assess_absent_nodes(cluster.profile, &view, survey, listed_nodes);
+        let mut volumes = BTreeSet::new();
+        for volume in absent.undecodable_volumes {
+            let tail = survey.get_tail(&view, volume);
+            if self.history.is_volume_suspected(volume.id)
+                || (may_precede_cold_start(cluster, &tail).await
+                    && tail.may_have_copy(cluster).await)
+            {
+                volumes.insert(volume.id);
+            }
         }
+        let may_hide_volume =
+            absent.may_hold_unknown_volume && !self.confirm_volume_table(&view, listed_nodes).await;
+        let names = format_names(absent.nodes.iter().map(|node| &node.name));
+        let Some(names) = names.filter(|_| may_hide_volume || absent.may_complete_proof) else {
+            return HistoryState::Consistent;
+        };
+        let reason = format!("these nodes have not shown all their slot files: {names}");
+        match volumes.is_empty() {
+            true => HistoryState::Inconclusive(reason),
+            false => HistoryState::Suspected { reason, volumes },
+        }
+    }
+
+    /// Returns whether more of `nodes` than the tolerance have a volume mark, and none has that of a volume
+    /// which the table lacks. Records the proof if one has.
+    async fn confirm_volume_table(&self, view: &ClusterView, nodes: &BTreeSet<NodeId>) -> bool {
+        if self.cluster.rpc.get_active_format() < FormatVersion::V17 {
+            return false;
+        }
+        let nodes = nodes.iter().filter_map(|&id| view.topology().get_node(id));
+        let peers = Vec::from_iter(nodes.map(get_peer));
+        let Ok(comparison) = compare_marks_of_nodes(&self.cluster, &peers, peers.len()).await
+        else {
+            return false;
+        };
+        if let Some(proof) = comparison.proof {
+            self.history.record_proof(proof);
+            return false;
+        }
+        comparison.mark_count > self.cluster.profile.tolerance()
     }
 
     /// Fails if `survey` proves a lost history. Otherwise keeps each tail of a volume that `is_selected`,
@@ -191,5 +233,9 @@ impl HolderCheck for HistoryChecker {
             return self.check_survey(&survey, |id| Some(id) == reopened).await;
         }
         Ok(silent_holders)
+    }
+
+    async fn record_creation(&self, id: VolumeId) {
+        store_volume_mark(&self.cluster, id).await;
     }
 }

@@ -157,17 +157,19 @@ impl SlotFileSurvey {
     ) -> Vec<Tail<'a>> {
         (view.archive_volumes())
             .filter(|volume| is_selected(volume.id) && !volume.is_unreconciled())
-            .filter_map(|volume| {
-                let files = Vec::from_iter(volume.iter_slots().filter_map(|(index, slot)| {
-                    let header = self
-                        .headers
-                        .get(&(slot.node, volume.get_slot_file(index)))?;
-                    let node = view.topology().get_node(slot.node)?;
-                    (header.length > volume.committed_length).then_some((node, *header))
-                }));
-                (files.len() >= profile.symbol_count()).then_some(Tail { volume, files })
-            })
+            .map(|volume| self.get_tail(view, volume))
+            .filter(|tail| tail.files.len() >= profile.symbol_count())
             .collect()
+    }
+
+    /// Returns the tail of `volume`, however few files have it.
+    pub fn get_tail<'a>(&self, view: &'a ClusterView, volume: &'a Volume) -> Tail<'a> {
+        let files = Vec::from_iter(volume.iter_slots().filter_map(|(index, slot)| {
+            let header = (self.headers).get(&(slot.node, volume.get_slot_file(index)))?;
+            let node = view.topology().get_node(slot.node)?;
+            (header.length > volume.committed_length).then_some((node, *header))
+        }));
+        Tail { volume, files }
     }
 
     /// Compares the headers and the manifest copies in `tails` with `view`, and with each shard that is

@@ -26,7 +26,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The part of a volume's files that follows its committed length.
 pub(super) struct Tail<'a> {
     pub volume: &'a Volume,
-    /// The listed files that have such a part; at least as many as a chunk has symbols.
+    /// The listed files that have such a part.
     pub files: Vec<(&'a Node, SlotHeader)>,
 }
 
@@ -79,6 +79,22 @@ impl Tail<'_> {
             }
         }
         Ok(verdict)
+    }
+
+    /// Returns whether the longest files, of which there must be one, have a manifest copy in the tail or
+    /// fail their audit.
+    pub(super) async fn may_have_copy(&self, cluster: &ClusterHandle) -> bool {
+        let mut range = self.get_common_range(1);
+        while !range.is_empty() {
+            let Ok(report) = self.list_records(cluster, range.clone()).await else {
+                return true;
+            };
+            if (report.records.iter()).any(|record| record.kind == ChunkKind::ManifestCopy) {
+                return true;
+            }
+            range.start = report.end;
+        }
+        false
     }
 
     /// Commits the tail as unreferenced, if it precedes a cold start, after which the metadata may be

@@ -101,6 +101,9 @@ pub trait HolderCheck: Send + Sync {
         holders: &[NodeId],
         reopened: Option<VolumeId>,
     ) -> Result<Vec<NodeId>, MetadataError>;
+
+    /// Records the creation of the archive volume `id` outside the metadata, before its first append.
+    async fn record_creation(&self, id: VolumeId);
 }
 
 /// Opens one volume of each class at a time.
@@ -317,6 +320,9 @@ impl Opener {
                 let volume = metadata
                     .create_volume(session, request.class, matrix, holders)
                     .await?;
+                if request.class.is_archive() {
+                    self.holder_check.record_creation(volume.id).await;
+                }
                 return Ok(volume);
             };
             match metadata.reopen_volume(session, id, epoch).await {

@@ -1,0 +1,56 @@
+//! Rules out a restore since a tail was written: a restore stops every voter of the `cluster` group.
+
+use std::time::Duration;
+
+use clast_planner::SlotFileId;
+use clast_protocol::GetElapsedTime;
+use clast_raft::GroupId;
+use clast_rpc::{FormatVersion, Payload, Peer};
+use clast_runtime::cluster::{ClusterHandle, get_peer};
+use futures::future::join_all;
+use tokio::time::Instant;
+
+use super::tail::Tail;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns false if most voters of `cluster` have been running since before the holders of `tail` opened their files.
+/// Before format 18, a holder that has not restarted since then is taken as the sign of that.
+pub(super) async fn may_precede_cold_start(cluster: &ClusterHandle, tail: &Tail<'_>) -> bool {
+    let opened_files = Vec::from_iter(tail.files.iter().filter(|(_, header)| header.was_opened));
+    if opened_files.is_empty() || cluster.rpc.get_active_format() < FormatVersion::V18 {
+        return opened_files.is_empty();
+    }
+    let (mut holder_calls, mut voter_calls, now) = (Vec::new(), Vec::new(), Instant::now());
+    for (node, header) in opened_files {
+        holder_calls.push(fetch_age(
+            cluster,
+            get_peer(node),
+            Some(header.slot_file),
+            now,
+        ));
+    }
+    let voters = cluster.metadata.raft().list_known_voters(GroupId::Cluster);
+    for voter in &voters {
+        voter_calls.push(fetch_age(cluster, voter.clone(), None, now));
+    }
+    let (open_ages, uptimes) = tokio::join!(join_all(holder_calls), join_all(voter_calls));
+    let Some(open_age) = open_ages.into_iter().flatten().min() else {
+        return true;
+    };
+    let older_voters = (uptimes.into_iter().flatten()).filter(|&uptime| uptime >= open_age);
+    older_voters.count() <= voters.len() / 2
+}
+
+/// Returns the answer of `peer` to [`GetElapsedTime`], as of `request_time`.
+async fn fetch_age(
+    cluster: &ClusterHandle,
+    peer: Peer,
+    slot_file: Option<SlotFileId>,
+    request_time: Instant,
+) -> Option<Duration> {
+    let request = GetElapsedTime { slot_file };
+    let call = (cluster.rpc).call(&peer, &request, Payload::empty(), REQUEST_TIMEOUT);
+    let (age, _) = call.await.ok()?;
+    Some(age.saturating_sub(request_time.elapsed()))
+}

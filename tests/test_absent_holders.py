@@ -1,0 +1,125 @@
+"""What a starting gateway concludes about the metadata while many nodes are absent."""
+
+import itertools
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+from support.backups import (
+    NARROW_PROFILE,
+    NODE_NAMES,
+    choose_absent_holders,
+    create_backup,
+    restore_backup,
+)
+from support.cluster import wait_until
+from support.processes import get_pid
+from support.raw_http import SignedRequest
+from support.records import MANIFEST_COPY, list_records, send_request
+from support.s3 import Upload, generate_bytes, read_object
+
+CLUSTER_OPTIONS = ["--gateways=1", "--catalog-shards=1", "--repair-delay=1h"]
+
+
+def get_status_code(cluster, method: str, path: str) -> int:
+    return SignedRequest(cluster, method, f"{cluster.endpoint}/{path}").send().status
+
+
+def get_notices(cluster) -> str:
+    return str(cluster.get_report("status")["notices"])
+
+
+def test_key_in_an_undecodable_tail_is_not_denied_after_a_restore(start_small_cluster, tmp_path):
+    with start_small_cluster(
+        *CLUSTER_OPTIONS, node_count=9, profile=NARROW_PROFILE, CLAST_MAX_ACTIVE_VOLUMES="1"
+    ) as cluster:
+        client = cluster.create_client()
+        client.create_bucket(Bucket="archive")
+        client.put_object(Bucket="archive", Key="before", Body=b"before")
+        absent_nodes = choose_absent_holders(cluster)
+        create_backup(cluster, tmp_path)
+        client.put_object(Bucket="archive", Key="after", Body=b"after")
+        cluster.run_dev_command("kill", "--all")
+        restore_backup(cluster, tmp_path)
+        cluster.run_dev_command("start", *(set(NODE_NAMES) - absent_nodes))
+        cluster.run_dev_command("start", "gateway-0")
+
+        assert send_request(cluster, "HEAD", "archive/before").status == 200
+        for path in ["archive/after", "archive?list-type=2", "other/key"]:
+            assert get_status_code(cluster, "GET", path) == 503, path
+        assert "may be from a backup" in get_notices(cluster)
+
+        cluster.run_dev_command("start", *absent_nodes)
+
+        def is_history_lost() -> bool:
+            assert get_status_code(cluster, "HEAD", "archive/after") == 503
+            return "lost_history" in get_notices(cluster)
+
+        wait_until(is_history_lost, "the gateway has the proof")
+        cluster.run_dev_command("kill", "gateway-0")
+        cluster.get_report("cluster", "recover", "--apply")
+        cluster.run_dev_command("up")
+        assert read_object(cluster.create_client(), "archive", "after") == b"after"
+
+
+def test_tail_of_an_interrupted_write_causes_no_refusal(start_small_cluster):
+    with start_small_cluster(
+        *CLUSTER_OPTIONS, node_count=9, profile=NARROW_PROFILE, CLAST_MAX_ACTIVE_VOLUMES="1"
+    ) as cluster:
+        cluster.wait_for_latest_format()
+        client = cluster.create_client()
+        client.create_bucket(Bucket="archive")
+        client.put_object(Bucket="archive", Key="before", Body=b"before")
+        absent_nodes = choose_absent_holders(cluster)
+        earlier_records = list_records(cluster)
+        groups = cluster.get_report("status")["raft_groups"]
+        # A paused leader would delay the write until the gateway has sealed the volume.
+        for name in absent_nodes - {group["leader"] for group in groups} or absent_nodes:
+            os.kill(get_pid(cluster, name), signal.SIGSTOP)
+        with ThreadPoolExecutor() as executor:
+            # An empty object has no record other than its manifest copy.
+            executor.submit(get_status_code, cluster, "PUT", "archive/interrupted")
+            wait_until(
+                lambda: any(
+                    record.kind == MANIFEST_COPY
+                    for record in list_records(cluster) - earlier_records
+                ),
+                "a holder has the manifest copy",
+            )
+            cluster.run_dev_command("kill", "gateway-0", *absent_nodes)
+        cluster.run_dev_command("start", "gateway-0")
+        assert send_request(cluster, "HEAD", "archive/unknown").status == 404
+        assert "may be from a backup" not in get_notices(cluster)
+
+
+def test_gateway_that_starts_without_many_nodes_frees_space(start_small_cluster):
+    with start_small_cluster(
+        *CLUSTER_OPTIONS, node_count=15, CLAST_MAX_ACTIVE_VOLUMES="1"
+    ) as cluster:
+        cluster.wait_for_latest_format()
+        client = cluster.create_client()
+        client.create_bucket(Bucket="archive")
+        upload = Upload(client, "archive", "key")
+        upload.upload_parts([generate_bytes(3 << 20)])
+
+        def list_voter_sets() -> list[set[str]]:
+            return [set(group["voters"]) for group in cluster.get_report("status")["raft_groups"]]
+
+        wait_until(lambda: all(len(names) == 9 for names in list_voter_sets()), "9 nodes vote")
+        wait_until(
+            lambda: len(list(cluster.directory.glob("data/*/volume-mark"))) >= 9, "marks are stored"
+        )
+        holders = {slot["node"] for slot in cluster.get_report("volume", "show", "1")["slots"]}
+        node_sets = [holders, *list_voter_sets()]
+        # Six nodes could be so many holders of an unknown volume that the others give no proof.
+        absent_nodes = min(
+            itertools.combinations([node["name"] for node in cluster.description["nodes"]], 6),
+            key=lambda names: max(len(nodes.intersection(names)) for nodes in node_sets),
+        )
+        cluster.run_dev_command("kill", "gateway-0", *absent_nodes)
+        cluster.run_dev_command("start", "gateway-0")
+
+        assert send_request(cluster, "HEAD", "archive/key").status == 404
+        cluster.create_client().abort_multipart_upload(**upload.identity)
+        wait_until(lambda: cluster.get_report("volume", "show", "1")["released"], "space is freed")
+        assert "unchecked_history" not in get_notices(cluster)
