@@ -3,6 +3,7 @@
 //! It lets any process find a catalog shard, lets leaders count each node's replicas, and makes the
 //! creation of a shard happen exactly once.
 
+use clast_rpc::FormatVersion;
 use clast_rpc::encoding::encode;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,16 @@ pub(crate) struct GroupRecord {
     /// The log index of this membership in its group; `None` until the group has had a leader.
     pub membership_index: Option<u64>,
     pub voters: Members,
+    /// The version of a stored record that this one replaces even if that version is higher. It is
+    /// not stored, and is ignored before [`FormatVersion::V18`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_version: Option<(u32, Option<u64>)>,
+}
+
+impl GroupRecord {
+    pub(crate) fn get_version(&self) -> (u32, Option<u64>) {
+        (self.recovery_epoch, self.membership_index)
+    }
 }
 
 /// What a leader needs from the cluster group in order to choose voters.
@@ -47,15 +58,16 @@ pub(crate) fn list_groups(view: &ReadView) -> Result<Vec<GroupRecord>, StoreErro
     view.list_system_values(KEY_PREFIX)
 }
 
-/// Stores `record` unless the directory has one for its group that is at least as recent.
+/// Stores `record` if its version exceeds that of its group's record, or its `replaced_version` equals that.
 pub(crate) fn record_group(
     transaction: &mut Transaction,
-    record: &GroupRecord,
+    mut record: GroupRecord,
 ) -> Result<(), StoreError> {
-    let current = get_group(transaction, record.group)?;
-    let get_version = |record: &GroupRecord| (record.recovery_epoch, record.membership_index);
-    if current.is_none_or(|current| get_version(&current) < get_version(record)) {
-        transaction.put_system_value(&format!("{KEY_PREFIX}{}", record.group), encode(record));
+    let replaced_version = (record.replaced_version.take())
+        .filter(|_| transaction.get_format_version() >= FormatVersion::V18);
+    let current_version = get_group(transaction, record.group)?.map(|record| record.get_version());
+    if current_version < Some(record.get_version()) || current_version == replaced_version {
+        transaction.put_system_value(&format!("{KEY_PREFIX}{}", record.group), encode(&record));
     }
     Ok(())
 }

@@ -105,6 +105,7 @@ async fn record_catalog(
         recovery_epoch: 0,
         membership_index: None,
         voters,
+        replaced_version: None,
     };
     commit_command(instance, Command::RecordGroup(record))
         .await

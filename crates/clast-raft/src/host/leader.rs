@@ -167,33 +167,49 @@ impl Leader<'_> {
 
     async fn publish_voters(&self, recovery_epoch: u32) {
         loop {
-            let membership = self.instance.get_metrics().committed_membership_config;
-            let voters = collect_voters(&membership);
-            if voters != *self.published_voters.lock() && membership.get_joint_config().len() == 1 {
-                let record = GroupRecord {
-                    group: self.group,
-                    recovery_epoch,
-                    membership_index: membership.log_id().index(),
-                    voters: voters.clone(),
-                };
-                match self
-                    .host
-                    .client
-                    .execute_operation(
-                        GroupId::Cluster,
-                        Operation::RecordGroup(record),
-                        bytes::Bytes::new(),
-                    )
-                    .await
-                {
-                    Ok(_) => *self.published_voters.lock() = voters,
-                    Err(error) => {
-                        tracing::debug!(group = %self.group, %error, "cannot publish the voters")
-                    }
-                }
+            if self.build_record(recovery_epoch).is_some()
+                && let Err(error) = self.publish_record(recovery_epoch).await
+            {
+                tracing::debug!(group = %self.group, %error, "cannot publish the voters");
             }
             sleep(RECONCILE_INTERVAL).await;
         }
+    }
+
+    /// Returns the record of the committed voters, unless they are published or are changing.
+    fn build_record(&self, recovery_epoch: u32) -> Option<GroupRecord> {
+        let membership = self.instance.get_metrics().committed_membership_config;
+        let voters = collect_voters(&membership);
+        let is_due =
+            voters != *self.published_voters.lock() && membership.get_joint_config().len() == 1;
+        is_due.then(|| GroupRecord {
+            group: self.group,
+            recovery_epoch,
+            membership_index: membership.log_id().index(),
+            voters,
+            replaced_version: None,
+        })
+    }
+
+    /// A node that still leads after reading the stored record has the latest voters, so it may replace
+    /// that record whatever version a former member gave it.
+    async fn publish_record(&self, recovery_epoch: u32) -> Result<(), Refusal> {
+        let mut replaced_version = None;
+        if self.host.client.get_active_format() >= FormatVersion::V18 {
+            let table = fetch_candidate_table(self.host).await.unwrap_or_default();
+            self.instance.read_barrier.wait_until_current().await?;
+            replaced_version = table.find_record(self.group).map(GroupRecord::get_version);
+        }
+        let Some(mut record) = self.build_record(recovery_epoch) else {
+            return Ok(());
+        };
+        record.replaced_version = replaced_version;
+        let (voters, operation) = (record.voters.clone(), Operation::RecordGroup(record));
+        let client = &self.host.client;
+        let call = client.execute_operation(GroupId::Cluster, operation, bytes::Bytes::new());
+        call.await.map_err(Refusal::from_transient)?;
+        *self.published_voters.lock() = voters;
+        Ok(())
     }
 
     async fn reconcile_membership(&self, mut starter: ReplicaStarter<'_>) {

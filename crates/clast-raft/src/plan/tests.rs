@@ -234,6 +234,7 @@ fn converge_group(
         recovery_epoch: 0,
         group,
         membership_index: Some(0),
+        replaced_version: None,
         voters,
     });
     step_count

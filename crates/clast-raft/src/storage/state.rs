@@ -96,7 +96,7 @@ impl StateStore {
                 return apply_command(&*self.machine, &command, transaction);
             }
             EntryPayload::Normal(Command::RecordGroup(record)) => {
-                record_group(transaction, &record)?
+                record_group(transaction, record)?
             }
             EntryPayload::Normal(Command::ActivateFormat(version)) => {
                 transaction.activate_format(version)?

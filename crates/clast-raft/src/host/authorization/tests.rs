@@ -10,13 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clast_rpc::encoding::encode;
+use clast_rpc::encoding::{decode, encode};
 use clast_rpc::{Bundle, CallError, ClusterId, Identity, Method, Role};
 use openraft::EntryPayload;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 
 use crate::client::relay::RelayedExecute;
-use crate::directory::GroupRecord;
+use crate::directory::{CandidateTable, GroupRecord};
 use crate::peers::Peers;
 use crate::peers::tests::{create_leader_report, start_claimed_leader};
 use crate::protocol::*;
@@ -261,6 +261,7 @@ async fn a_non_member_that_claims_to_lead_is_neither_followed_nor_recorded() {
             group,
             recovery_epoch: 0,
             membership_index: Some(1 << 40),
+            replaced_version: None,
             voters: [(id, claimant.clone())].into(),
         };
         let operation = Operation::RecordGroup(record);
@@ -280,6 +281,42 @@ async fn a_non_member_that_claims_to_lead_is_neither_followed_nor_recorded() {
             discovery.forget_leader(group, &find_leader().await);
             assert_ne!(find_leader().await.name.as_deref(), Some(OUTSIDER));
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_replaces_a_directory_record_with_a_higher_version() {
+    let cluster = Cluster::new(VOTER_COUNT).bootstrap().await;
+    cluster.activate_format();
+    cluster.write_marker("activated").await;
+    let (client, member) = (
+        cluster.get_node_client(0),
+        cluster.get_candidate(0).to_member(),
+    );
+    let execute_operation = async |operation: Operation| {
+        let call = client.execute_operation(GroupId::Cluster, operation, Bytes::new());
+        call.await.ok()
+    };
+    for group in GROUPS {
+        (cluster.wait_for_voters(group, |voters| voters.len() == VOTER_COUNT)).await;
+        let record = GroupRecord {
+            group,
+            recovery_epoch: u32::MAX,
+            membership_index: Some(u64::MAX),
+            voters: [(ReplicaId::generate(), member.clone())].into(),
+            replaced_version: None,
+        };
+        wait_until("the forged record is committed", async || {
+            execute_operation(Operation::RecordGroup(record.clone())).await
+        })
+        .await;
+        wait_until("the leader has replaced the record", async || {
+            let reply = execute_operation(Operation::GetCandidateTable).await?;
+            let table: CandidateTable = decode(&reply.body).unwrap();
+            let record = table.find_record(group)?;
+            (record.recovery_epoch == 0 && record.voters.len() == VOTER_COUNT).then_some(())
+        })
+        .await;
     }
 }
 
