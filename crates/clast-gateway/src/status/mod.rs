@@ -293,8 +293,11 @@ fn describe_nodes<'a>(
 ) -> Vec<NodeReport> {
     let mut retained_file_counts = HashMap::new();
     for volume in view.volumes() {
-        let acknowledged = view.get_acknowledged_loss(volume.id).ranges;
-        for (_, node) in list_needed_files(profile, view.topology(), volume, &acknowledged) {
+        let loss = view.get_acknowledged_loss(volume.id);
+        let (ranges, abandoned_nodes) = (&loss.ranges, &loss.abandoned_nodes);
+        for (_, node) in
+            list_needed_files(profile, view.topology(), volume, ranges, abandoned_nodes)
+        {
             *retained_file_counts.entry(node).or_default() += 1;
         }
     }

@@ -12,7 +12,7 @@ use clast_common::task::run_blocking;
 use clast_metadata::{ClusterView, MetadataError, Rejection};
 use clast_planner::placement::{PlacementError, place_volume};
 use clast_planner::repair::{EvacuationError, holds_needed_fragments, plan_evacuation};
-use clast_planner::{Membership, Node, Topology, VolumeId};
+use clast_planner::{Membership, Node, NodeId, RangeSet, Topology, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::MembershipCommands;
@@ -135,9 +135,15 @@ impl MembershipCommands {
             .filter(|node| node.membership == Membership::Active && !ids.contains(&node.id))
             .map(|node| node.id)
             .collect();
-        let (profile, checked_nodes) = (cluster.profile, nodes.clone());
-        let check = move || check_change(profile, &view, checked_nodes, membership);
+        let (profile, checked_view, checked_nodes) = (cluster.profile, view.clone(), nodes.clone());
+        let check = move || check_change(profile, &checked_view, checked_nodes, membership);
         let evacuations = run_blocking(check).await?;
+        if !request.dry_run && membership == Membership::Removing {
+            for (volume, holders) in list_abandoned_holders(profile, &view, &nodes) {
+                let loss = view.get_acknowledged_loss(volume);
+                (cluster.metadata.abandon_holders(volume, loss, holders)).await?;
+            }
+        }
         if !request.dry_run {
             (cluster
                 .metadata
@@ -158,6 +164,23 @@ impl MembershipCommands {
             gateways: gateways.into_iter().map(|record| record.name).collect(),
         })
     }
+}
+
+/// Returns, by volume, those `nodes` whose removal [`check_change`] accepts only because a loss is acknowledged.
+fn list_abandoned_holders(
+    profile: Profile,
+    view: &ClusterView,
+    nodes: &[Node],
+) -> Vec<(VolumeId, Vec<NodeId>)> {
+    let volumes =
+        (view.list_acknowledged_volumes().into_iter()).filter_map(|id| view.get_volume(id));
+    let holders = volumes.map(|volume| {
+        let nodes = nodes.iter().filter(|node| {
+            holds_needed_fragments(profile, view.topology(), volume, &RangeSet::default(), node)
+        });
+        (volume.id, Vec::from_iter(nodes.map(|node| node.id)))
+    });
+    holders.filter(|(_, nodes)| !nodes.is_empty()).collect()
 }
 
 fn check_change(

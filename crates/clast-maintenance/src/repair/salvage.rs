@@ -77,8 +77,14 @@ pub(crate) async fn may_hold_needed_fragments(
     node: &Node,
 ) -> Result<bool, CollectError> {
     let is_listed = view.volumes().any(|volume| {
-        let acknowledged = view.get_acknowledged_loss(volume.id).ranges;
-        let files = list_needed_files(cluster.profile, view.topology(), volume, &acknowledged);
+        let loss = view.get_acknowledged_loss(volume.id);
+        let files = list_needed_files(
+            cluster.profile,
+            view.topology(),
+            volume,
+            &loss.ranges,
+            &loss.abandoned_nodes,
+        );
         files.iter().any(|&(_, holder)| holder == node.id)
     });
     if !node.is_up() {

@@ -34,8 +34,30 @@ impl<T: Transport> MetadataClient<T> {
         if ranges == current.ranges {
             return Ok(());
         }
-        let revision = current.revision + 1;
-        let loss = AcknowledgedLoss { ranges, revision };
+        let mut abandoned_nodes = current.abandoned_nodes.clone();
+        if ranges.is_empty() || !ranges.difference(&current.ranges).is_empty() {
+            abandoned_nodes.clear();
+        }
+        let loss = AcknowledgedLoss {
+            ranges,
+            revision: current.revision + 1,
+            abandoned_nodes,
+        };
+        self.propose_to_cluster(ReplaceAcknowledgedLoss { volume, loss })
+            .await
+    }
+
+    /// Adds `nodes` to the [`AcknowledgedLoss::abandoned_nodes`] of `volume`, if its entry is still `current`.
+    pub async fn abandon_holders(
+        &self,
+        volume: VolumeId,
+        current: AcknowledgedLoss,
+        nodes: Vec<NodeId>,
+    ) -> Result<()> {
+        self.require_format(clast_rpc::FormatVersion::V18)?;
+        let mut loss = current;
+        loss.revision += 1;
+        loss.abandoned_nodes.extend(nodes);
         self.propose_to_cluster(ReplaceAcknowledgedLoss { volume, loss })
             .await
     }

@@ -1,7 +1,9 @@
-//! The undecodable ranges whose loss an operator has acknowledged. Only reports read them.
+//! The undecodable ranges whose loss an operator has acknowledged.
+
+use std::collections::BTreeSet;
 
 use clast_codec::Profile;
-use clast_planner::{RangeSet, VolumeId};
+use clast_planner::{NodeId, RangeSet, VolumeId};
 use clast_raft::Transaction;
 use clast_rpc::FormatVersion;
 use serde::{Deserialize, Serialize};
@@ -17,8 +19,11 @@ use crate::request::Command;
 pub struct AcknowledgedLoss {
     /// Ranges of record space that were undecodable when they were acknowledged.
     pub ranges: RangeSet,
-    /// Counts the changes of `ranges`.
+    /// Counts the changes of the other fields.
     pub revision: u64,
+    /// The holders that were down when their removal was requested, after the last addition to `ranges`.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub abandoned_nodes: BTreeSet<NodeId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -31,7 +36,10 @@ impl Command for ReplaceAcknowledgedLoss {
     type Response = ();
 
     fn get_required_format(&self) -> FormatVersion {
-        FormatVersion::LOSS_ACKNOWLEDGEMENTS
+        match self.loss.abandoned_nodes.is_empty() {
+            true => FormatVersion::LOSS_ACKNOWLEDGEMENTS,
+            false => FormatVersion::V18,
+        }
     }
 
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {

@@ -3,7 +3,7 @@
 //! The prediction runs the same choice of newcomers as the drain itself. That choice is random, so
 //! the totals hold but the individual destinations will differ.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use clast_codec::Profile;
 use rand::Rng;
@@ -49,12 +49,14 @@ pub enum EvacuationError {
 /// Returns the superseded files that may have fragments which the slots of `volume` lack, with their
 /// nodes. Only an audit of such a file can show that it has none.
 ///
-/// Once every undecodable range is `acknowledged` as lost, the files of nodes that are down are left out.
+/// Once every undecodable range is `acknowledged` as lost, the files of those `abandoned_nodes` that are
+/// down are left out.
 pub fn list_needed_files(
     profile: Profile,
     topology: &Topology,
     volume: &Volume,
     acknowledged: &RangeSet,
+    abandoned_nodes: &BTreeSet<NodeId>,
 ) -> Vec<(SlotFileId, NodeId)> {
     let mut files = Vec::from_iter(volume.iter_kept_files());
     // A salvaged file stays listed until every slot is intact.
@@ -64,7 +66,9 @@ pub fn list_needed_files(
         files.truncate(volume.retained_files.len());
     }
     if is_loss_acknowledged(profile, topology, volume, acknowledged) {
-        files.retain(|&(_, node)| topology.get_node(node).is_some_and(Node::is_up));
+        files.retain(|&(_, node)| {
+            !abandoned_nodes.contains(&node) || topology.get_node(node).is_some_and(Node::is_up)
+        });
     }
     files
 }
@@ -93,7 +97,7 @@ pub fn holds_needed_fragments(
     if !node.is_up() && is_loss_acknowledged(profile, topology, volume, acknowledged) {
         return false;
     }
-    let mut files = list_needed_files(profile, topology, volume, acknowledged);
+    let mut files = list_needed_files(profile, topology, volume, acknowledged, &BTreeSet::new());
     files.retain(|&(_, holder)| holder == node.id);
     let has_down_file = (volume.iter_files())
         .any(|(file, holder)| holder == node.id && node.is_disk_down(file.generation));

@@ -86,7 +86,8 @@ async fn wait_until_evacuated(client: &Client, names: &[String]) -> anyhow::Resu
                 anyhow::bail!(
                     "node {} is down, and may hold the last fragments of an undecodable range. Its \
                      removal ends after you start it, or upload the files that `clast integrity \
-                     unreadable` lists again and run `clast volume release-unreferenced --all`",
+                     unreadable` lists again and run `clast volume release-unreferenced --all`. If \
+                     the node is destroyed, acknowledge their loss and repeat this command",
                     node.name
                 );
             }

@@ -229,7 +229,8 @@ impl Observations {
     /// No margin counts these files, and `ignore_undecodable` leaves out their ranges.
     fn assess_needed_files(&self, volume: &Volume, report: &mut StopReport) {
         // Only running nodes matter here, and an acknowledgement does not give up their files.
-        let files = list_needed_files(self.profile, &self.topology, volume, &Default::default());
+        let (ranges, nodes) = Default::default();
+        let files = list_needed_files(self.profile, &self.topology, volume, &ranges, &nodes);
         let files = files.into_iter();
         let holders = files.filter_map(|(_, node)| self.topology.get_node(node));
         let holders =

@@ -528,3 +528,26 @@ async fn destroyed_holders_can_be_removed_once_the_loss_is_acknowledged() {
     fixture.cluster.run_command(&arguments);
     assert_eq!(fixture.list_unreadable_keys(), ["0"]);
 }
+
+#[tokio::test]
+async fn an_acknowledgement_does_not_finish_the_removal_of_a_stopped_holder() {
+    let (fixture, original) = start_cluster("systematic").await;
+    let (cluster, holder) = (&fixture.cluster, original.slots[0].node.as_str());
+    // Only the repair discovers this damage.
+    fixture.invert_record_byte(&original, &fixture.list_surplus_slots(&original), 0);
+    cluster.run_dev("kill", &[holder]);
+    let arguments = ["cluster", "remove", "--wait", holder];
+    fixture.assert_command_fails(&arguments, "may hold the last fragments");
+
+    fixture.acknowledge_loss("0");
+    // An unblocked removal would take less time than this one, which first moves a slot.
+    cluster.run_command(&["cluster", "drain", "--wait", &original.slots[1].node]);
+    cluster.run_command(&["cluster", "remove", "--wait", &original.slots[1].node]);
+    let status: StatusReport = cluster.get_report("status", &[]).await;
+    let node = status.nodes.iter().find(|node| node.name == holder);
+    assert!(node.expect("the holder is not removed").retained_file_count > 0);
+
+    cluster.run_dev("start", &[holder]);
+    fixture.wait_until_safe().await;
+    fixture.verify_objects().await;
+}
