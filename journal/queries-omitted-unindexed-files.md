@@ -9,5 +9,9 @@ closed cluster cannot store a new one.
 This needs format 16. All queries of such a bucket get a 503 until the index is stored, which needs enough nodes for a write. A file whose content is unreadable too was still omitted at first. Nothing
 shows which queries it would match, so it now fails them too, until it is uploaded again or excluded, or its loss is acknowledged.
 
+An independent tester (a model) noted that this lets an undecodable range affect other files. It takes the loss of the shard as well, and then the two promises conflict: a query must include
+every acknowledged file or fail, and the only records of this file's channels and times were the shard's rows and the lost index. A wrong answer is worse than a 503 that names the key.
+Bounds in the manifest would narrow the failures for new files, but not end them; they were not added.
+
 Tests: `queries_include_a_file_whose_index_was_lost_or_fail` and `queries_fail_until_the_loss_of_a_file_without_an_index_is_acknowledged`.
 The first fails with the unfixed program.
