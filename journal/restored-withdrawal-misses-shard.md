@@ -1,15 +1,18 @@
-# A correction reopens a file whose withdrawal a recovery restored
+# A correction reopened a file whose withdrawal a recovery had restored
 
-Open. An independent tester (a model) recovered `cluster` and the shard while the manifest copy of a key's last correction was unreadable and that of the previous one was readable.
-The recovery reported no loss.
+An independent tester (a model) recovered `cluster` and the shard while the manifest copy of a key's last correction was unreadable and that of the previous one was readable.
 
-- After `withdraw`, `withdraw --undo` and `withdraw`, the key got 403, but `clast waveform exclude` and `include`, which need only write permission, made it listed and readable.
-- After `withdraw` and `withdraw --undo`, GET gave 200, but listings and waveform queries omitted the file, and `exclude` and `include` withdrew it again.
+- After `withdraw`, `withdraw --undo` and `withdraw`, the key got 403, but `clast waveform exclude` and `include` made it listed and readable.
+- After `withdraw` and `withdraw --undo`, GET gave 200, but listings and waveform queries omitted the file.
 
-Both effects ended when the copy's volume returned. `Restrictions::restore_withdrawals` restores the [nodes' restriction](recovery-forgets-removals.md) only into `cluster`, so the
-shard's exclusion keeps its previous state. The next correction of any kind publishes that state with a revision of the new epoch, which exceeds the restored one.
+The recovery restored the [nodes' restriction](recovery-forgets-removals.md) only into `cluster`. And a withdrawal had the revision of its key's whole exclusion, so any later
+correction published the shard's outdated state with a higher revision.
 
-No fix has been attempted. The recovery should append the restriction's action to the exclusion if its revision is higher. Publishing a withdrawal only for `Withdraw` and `Reinstate`
-would fix the first case alone.
+From format 18, an exclusion stores its withdrawal with a revision of its own, which only a withdrawal or an undo raises. A merge keeps the higher one. A recovery, and the scan of a
+returning volume, copy the state of `cluster` to the shard if it is later. Appending an invented correction to the history was rejected: histories are merged by time, and no time
+orders it correctly against every correction that can still return.
 
-`test_restored_withdrawal_survives_exclude_and_include` in `tests/test_known_issues_recovery.py` is an expected failure for the first case. The second has no test.
+It costs about 45 bytes in the manifest copies of a withdrawn key, and one query per such key in a recovery. The key's history lacks the lost correction until its volume returns.
+
+Tests: `test_shard_obeys_a_withdrawal_or_undo_whose_manifest_copy_is_lost`, which was seen to fail with the unfixed program, and
+`latest_withdrawal_applies_in_any_order_of_merges_and_exclusions`.

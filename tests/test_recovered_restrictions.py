@@ -1,13 +1,16 @@
 """Withdrawals, removals of nodes and revocations of administrator keys survive a recovery."""
 
+import itertools
 import subprocess
 from contextlib import suppress
 from pathlib import Path
+from random import Random
 
 import pytest
 from botocore.exceptions import ClientError
 
 from support.cluster import wait_until
+from support.miniseed_generator import generate_file
 from support.processes import get_pid
 from support.records import (
     collect_new_records,
@@ -25,6 +28,16 @@ def has_exited(cluster, name: str) -> bool:
     with suppress(FileNotFoundError, ProcessLookupError):
         return not Path(f"/proc/{get_pid(cluster, name)}/cmdline").read_bytes()
     return True
+
+
+def wait_for_restriction_count(cluster, count: int) -> None:
+    """Wait until each of the nine nodes has stored `count` withdrawals and reversals."""
+
+    def is_delivered() -> bool:
+        paths = cluster.directory.glob("data/*/restrictions")
+        return [path.read_bytes().count(b"is_withdrawn") for path in paths] == [count] * 9
+
+    wait_until(is_delivered, f"every node has {count} restrictions")
 
 
 def test_withdrawal_of_an_absent_key_survives_the_next_recovery(start_small_cluster):
@@ -104,3 +117,62 @@ def test_removed_node_stays_removed_after_a_recovery(start_small_cluster):
             cluster.run_dev_command("start", "node-0")
         wait_until(lambda: has_exited(cluster, "node-0") or is_member(), "node-0 exits or joins")
         assert not is_member()
+
+
+def test_shard_obeys_a_withdrawal_or_undo_whose_manifest_copy_is_lost(start_small_cluster):
+    with start_small_cluster(*CLUSTER_OPTIONS, node_count=9) as cluster:
+        cluster.wait_for_latest_format()
+        client, nodes = cluster.create_client(), [f"node-{index}" for index in range(9)]
+        client.create_bucket(Bucket="archive")
+        urls = [f"s3://archive/{key}" for key in ["withdrawn", "reinstated"]]
+        for key in ["withdrawn", "reinstated"]:
+            body = generate_file(Random(0), b"XX", [b"AAA"])
+            client.put_object(Bucket="archive", Key=key, Body=body)
+            cluster.get_report("withdraw", f"s3://archive/{key}", "--reason=first")
+        cluster.get_report("withdraw", urls[0], "--undo")
+        with collect_new_records(cluster) as records:
+            cluster.get_report("withdraw", urls[0], "--reason=second")
+            cluster.get_report("withdraw", urls[1], "--undo")
+        assert records
+        wait_for_restriction_count(cluster, 5)
+        delete_replicas(cluster, nodes, "*")
+        corrupt_records(cluster, records, range(9))
+        recover_cluster(cluster, nodes, "--accept-data-loss")
+        cluster.run_dev_command("up")
+
+        def check_keys() -> None:
+            assert send_request(cluster, "GET", "archive/withdrawn").status == 403
+            assert send_request(cluster, "GET", "archive/reinstated").status == 200
+            listing = cluster.create_client().list_objects_v2(Bucket="archive")
+            assert [item["Key"] for item in listing.get("Contents", [])] == ["reinstated"]
+
+        check_keys()
+        for command, url in itertools.product(["exclude", "include"], urls):
+            cluster.get_report("waveform", command, url)
+        # A restarted gateway has no cached withdrawals.
+        cluster.run_dev_command("kill", "gateway-0")
+        cluster.run_dev_command("start", "gateway-0")
+        check_keys()
+
+
+def test_withdrawal_returns_with_the_only_node_that_has_it(start_small_cluster):
+    with start_small_cluster(*CLUSTER_OPTIONS, node_count=9) as cluster:
+        cluster.wait_for_latest_format()
+        client, nodes = cluster.create_client(), [f"node-{index}" for index in range(9)]
+        client.create_bucket(Bucket="archive")
+        client.put_object(Bucket="archive", Key="key", Body=b"data")
+        with collect_new_records(cluster) as records:
+            cluster.get_report("withdraw", "s3://archive/key", "--reason=test")
+        wait_for_restriction_count(cluster, 1)
+        delete_replicas(cluster, nodes, "*")
+        corrupt_records(cluster, records, range(9))
+        for name in nodes[1:]:
+            (cluster.directory / "data" / name / "restrictions").unlink()
+        recover_cluster(cluster, nodes[1:], "--accept-data-loss")
+        cluster.run_dev_command("start", "gateway-0")
+        assert send_request(cluster, "GET", "archive/key").status == 200
+
+        cluster.run_dev_command("start", nodes[0])
+        wait_until(
+            lambda: send_request(cluster, "GET", "archive/key").status == 403, "the key is closed"
+        )

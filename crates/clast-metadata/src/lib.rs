@@ -24,7 +24,9 @@ use std::sync::Arc;
 
 pub use catalog::backfill::{BackfillCursor, BackfillPage, BackfillProgress, BackfillState};
 pub use catalog::chunk_ref::ChunkRef;
-pub use catalog::corrections::{CorrectedKey, Correction, CorrectionAction, Exclusion};
+pub use catalog::corrections::{
+    CorrectedKey, Correction, CorrectionAction, Exclusion, WithdrawalState,
+};
 pub use catalog::position::ShardPosition;
 pub use catalog::publication::{CompletedParts, KeyState, KeyVersion, Reservation, StoredCopy};
 pub use catalog::recovery::{OPEN_SHARD_EPOCH, RestoreOutcome};

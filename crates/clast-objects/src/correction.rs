@@ -204,8 +204,12 @@ impl Objects {
             access_key: access_key.to_owned(),
             action: action.clone(),
         };
-        let mut exclusion = state.exclusion.clone();
-        exclusion.revision = state.compute_next_revision(exclusion.revision);
+        let (mut exclusion, format) = (
+            state.exclusion.clone(),
+            self.cluster.rpc.get_active_format(),
+        );
+        exclusion.set_revision(state.compute_next_revision(exclusion.revision), format);
+        exclusion.update_withdrawal(action, format);
         if let Err(error) = self
             .cluster
             .metadata
@@ -342,7 +346,8 @@ impl Objects {
         let (version, mut exclusion) = (state.get_version(), state.exclusion.clone());
         let mut state = self.publish_version(state).await?;
         if state.get_version() == version && !state.copy_chunks.is_empty() {
-            exclusion.revision = state.compute_next_revision(exclusion.revision);
+            let format = self.cluster.rpc.get_active_format();
+            exclusion.set_revision(state.compute_next_revision(exclusion.revision), format);
             let name = state.manifest.get_name();
             let reserved =
                 self.authenticate_state(&name, self.reserve_exclusion(state, &exclusion).await?)?;

@@ -15,7 +15,7 @@ use crate::{ObjectError, Objects, mac};
 
 const FORMAT_VERSION: u32 = 1;
 
-/// An upper bound on the encoded length of a segment without its `bytes` and its exclusion's history.
+/// An upper bound on the encoded length of a segment without its `bytes` and its exclusion's optional fields.
 const SEGMENT_OVERHEAD: usize = 160;
 const _: () = assert!(SEGMENT_OVERHEAD < clast_codec::Profile::MIN_CHUNK_SIZE);
 
@@ -170,7 +170,12 @@ fn encode_segments(
         .map(|exclusion| &exclusion.history)
         .filter(|history| !history.is_empty());
     let history_length = history.map_or(0, |history| encode(&("history", history)).len());
-    let slices = encoded_manifest.chunks(chunk_size - SEGMENT_OVERHEAD - history_length);
+    let withdrawal = exclusion
+        .as_ref()
+        .and_then(|exclusion| exclusion.withdrawal);
+    let withdrawal_length = withdrawal.map_or(0, |state| encode(&("withdrawal", state)).len());
+    let slices =
+        encoded_manifest.chunks(chunk_size - SEGMENT_OVERHEAD - history_length - withdrawal_length);
     let count = slices.len();
     let encode_segment = |(index, slice)| {
         Bytes::from(encode(&ManifestSegment {
@@ -187,7 +192,7 @@ fn encode_segments(
 
 #[cfg(test)]
 mod tests {
-    use clast_metadata::{Correction, CorrectionAction};
+    use clast_metadata::{Correction, CorrectionAction, WithdrawalState};
     use clast_planner::Timestamp;
 
     use super::*;
@@ -214,6 +219,10 @@ mod tests {
                 };
                 100
             ],
+            withdrawal: Some(WithdrawalState {
+                revision: u64::MAX,
+                is_withdrawn: true,
+            }),
         });
         let mut reassembled = Vec::new();
         for (index, encoded) in encode_segments(&manifest, exclusion, chunk_size)

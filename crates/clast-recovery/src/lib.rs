@@ -81,6 +81,7 @@ use self::report::describe_suspended_access;
 pub use self::report::{GroupPlan, Losses, ObjectName, RecoveryPlan, RecoveryReport, VolumeRange};
 pub use self::restriction_delivery::RestrictionSender;
 use self::restrictions::Restrictions;
+pub use self::restrictions::create_withdrawal_collector;
 pub use self::rollback::HistoryChecker;
 use self::rollback::{TailAction, examine_tails};
 pub use self::volume_marks::{check_volume_marks, create_mark_sender};
@@ -334,6 +335,7 @@ impl Recovery {
         report_step("checking every object against the volume table");
         objects::check_objects(&cluster, &mut holes, &mut restrictions, report).await?;
         restrictions.restore_withdrawals(&cluster).await?;
+        withdrawals::propagate_withdrawals(metadata, &epochs).await?;
         let view = retry_request(|| cluster.refresh_view()).await?;
         report.waveform_marks = list_undecided_marks(&view);
         if !report.losses.is_empty() && !options.accept_data_loss {

@@ -132,8 +132,14 @@ impl Rebuild<'_> {
             chunks: Arc::new([chunk]),
             is_shared: copy.is_shared,
         });
+        let withdrawal = exclusion.to_withdrawal(&manifest.get_name());
         self.restore_manifest(epoch, manifest, stored_copy, copy.exclusion)
-            .await
+            .await?;
+        // A recovery does this for all keys, once `cluster` has every withdrawal.
+        match withdrawal.filter(|_| self.purpose == ScanPurpose::Adoption) {
+            Some(known) => retry_request(|| metadata.propagate_withdrawal(epoch, &known)).await,
+            None => Ok(()),
+        }
     }
 
     async fn add_replacement_chunks(&self, manifest: &Manifest) -> Result<(), MetadataError> {

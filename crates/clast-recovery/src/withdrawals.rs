@@ -1,12 +1,15 @@
-//! Copies withdrawals from manifest copies and shards to the `cluster` group.
+//! Copies withdrawals from manifest copies and shards to the `cluster` group, and back to the shards.
 //!
 //! That group closes a key whatever its content, so the withdrawal in a copy must not reach it if the
 //! key now has another file.
 
+use std::collections::BTreeMap;
+
 use clast_metadata::{
-    Exclusion, FileName, Manifest, MetadataClient, MetadataError, OPEN_SHARD_EPOCH,
+    Exclusion, FileName, Manifest, MetadataClient, MetadataError, OPEN_SHARD_EPOCH, Rejection,
 };
 use clast_objects::have_equal_checksums;
+use clast_raft::GroupId;
 
 use crate::catalog::Rebuild;
 use crate::conflicts::derive_alternate_key;
@@ -57,6 +60,25 @@ pub(crate) async fn restore_withdrawals(metadata: &MetadataClient) -> Result<(),
     for key in retry_request(|| metadata.list_corrected_keys(&first, None)).await? {
         if let Some(withdrawal) = key.withdrawal {
             retry_request(|| metadata.record_withdrawal(withdrawal.clone())).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Gives the shards each withdrawal or reversal that only `cluster` has. `epochs` has those that are closed.
+pub(crate) async fn propagate_withdrawals(
+    metadata: &MetadataClient,
+    epochs: &BTreeMap<GroupId, u32>,
+) -> Result<(), MetadataError> {
+    let first = FileName::default();
+    let keys = retry_request(|| metadata.list_corrected_keys(&first, None)).await?;
+    for known in keys.into_iter().filter_map(|key| key.withdrawal) {
+        let shard = GroupId::Catalog(metadata.compute_shard(&known.name.bucket, &known.name.key));
+        let epoch = epochs.get(&shard).copied().unwrap_or(OPEN_SHARD_EPOCH);
+        match retry_request(|| metadata.propagate_withdrawal(epoch, &known)).await {
+            // The key of an open shard has a pending change, which only a gateway can publish.
+            Err(MetadataError::Rejected(Rejection::Conflict)) if epoch == OPEN_SHARD_EPOCH => {}
+            result => result?,
         }
     }
     Ok(())

@@ -26,6 +26,19 @@ pub struct Exclusion {
     /// The changes since [`FormatVersion::CORRECTIONS`], by ascending time.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub history: Vec<Correction>,
+    /// From [`FormatVersion::V18`], the latest known withdrawal or reversal. It overrides `history`, which
+    /// lacks a change whose manifest copy a recovery could not read.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub withdrawal: Option<WithdrawalState>,
+}
+
+/// The result of a withdrawal or its reversal. Of two values, the greater one applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WithdrawalState {
+    /// The revision of the exclusion that first had this state. No other correction raises it.
+    pub revision: u64,
+    /// False after a reversal.
+    pub is_withdrawn: bool,
 }
 
 /// One change of an [`Exclusion`].
@@ -67,6 +80,24 @@ impl CorrectionAction {
 }
 
 impl Exclusion {
+    /// Sets `revision`. In a `format` that can store it, the withdrawal keeps its own revision.
+    pub fn set_revision(&mut self, revision: u64, format: FormatVersion) {
+        if format >= FormatVersion::V18 {
+            self.withdrawal = self.get_withdrawal_state();
+        }
+        self.revision = revision;
+    }
+
+    /// Makes `action` the `withdrawal` of the current revision, if it is one or a reversal, and `format` can store that.
+    pub fn update_withdrawal(&mut self, action: &CorrectionAction, format: FormatVersion) {
+        if format >= FormatVersion::V18 && action.get_exclusion().is_none() {
+            self.withdrawal = Some(WithdrawalState {
+                revision: self.revision,
+                is_withdrawn: *action != CorrectionAction::Reinstate,
+            });
+        }
+    }
+
     /// Records `correction`, no earlier than the previous one.
     pub fn add_correction(&mut self, mut correction: Correction) {
         if self.is_excluded && self.history.is_empty() {
@@ -86,8 +117,21 @@ impl Exclusion {
         self.history.push(correction);
     }
 
+    /// Adds the corrections of `other` that the history lacks, and its withdrawal if that is later. Returns
+    /// false if nothing changes. Without a `withdrawal` in either, the merged history decides it.
+    pub(super) fn merge_corrections(&mut self, other: Exclusion) -> bool {
+        let current = self.get_withdrawal_state();
+        let latest =
+            (self.withdrawal.or(other.withdrawal)).and(current.max(other.get_withdrawal_state()));
+        let is_changed = self.merge_history(other.history) || latest > current;
+        if is_changed {
+            self.withdrawal = latest;
+        }
+        is_changed
+    }
+
     /// Adds the `corrections` that the history lacks. Returns false if there are none.
-    pub(super) fn merge_history(&mut self, mut corrections: Vec<Correction>) -> bool {
+    fn merge_history(&mut self, mut corrections: Vec<Correction>) -> bool {
         if self.history.starts_with(&corrections) {
             return false;
         }
@@ -146,18 +190,24 @@ impl Exclusion {
 
     /// Returns whether the object is closed to all reads.
     pub fn is_withdrawn(&self) -> bool {
-        matches!(
-            self.find_last_action(false),
-            Some(CorrectionAction::Withdraw(_))
-        )
+        (self.get_withdrawal_state()).is_some_and(|state| state.is_withdrawn)
+    }
+
+    fn get_withdrawal_state(&self) -> Option<WithdrawalState> {
+        self.withdrawal.or_else(|| {
+            self.find_last_action(false).map(|action| WithdrawalState {
+                revision: self.revision,
+                is_withdrawn: *action != CorrectionAction::Reinstate,
+            })
+        })
     }
 
     /// Returns what the `cluster` group must know of the key `name`, if it was ever withdrawn.
     pub fn to_withdrawal(&self, name: &FileName) -> Option<Withdrawal> {
-        self.find_last_action(false).map(|_| Withdrawal {
+        self.get_withdrawal_state().map(|state| Withdrawal {
             name: name.clone(),
-            revision: self.revision,
-            is_withdrawn: self.is_withdrawn(),
+            revision: state.revision,
+            is_withdrawn: state.is_withdrawn,
         })
     }
 
@@ -177,9 +227,10 @@ impl Exclusion {
 
 impl Versioned for Exclusion {
     fn get_required_format(&self) -> FormatVersion {
-        match self.history.is_empty() {
-            true => FormatVersion::V1,
-            false => FormatVersion::CORRECTIONS,
+        match (self.withdrawal, self.history.is_empty()) {
+            (None, true) => FormatVersion::V1,
+            (None, false) => FormatVersion::CORRECTIONS,
+            (Some(_), _) => FormatVersion::V18,
         }
     }
 }
@@ -200,7 +251,7 @@ pub(super) fn put_exclusion(
     name: &FileName,
     exclusion: &Exclusion,
 ) -> Outcome<()> {
-    if !exclusion.history.is_empty() {
+    if !exclusion.history.is_empty() || exclusion.withdrawal.is_some() {
         let row = CorrectedKey {
             name: name.clone(),
             withdrawal: exclusion.to_withdrawal(name),
@@ -244,6 +295,44 @@ impl Query for ListCorrectedKeys {
 mod tests {
     use super::CorrectionAction::{Exclude, Include, Reinstate, Supersede, Withdraw};
     use super::*;
+
+    fn apply_action(exclusion: &Exclusion, revision: u64, action: CorrectionAction) -> Exclusion {
+        let mut exclusion = exclusion.clone();
+        exclusion.set_revision(revision, FormatVersion::V18);
+        exclusion.update_withdrawal(&action, FormatVersion::V18);
+        exclusion.add_correction(Correction {
+            time: Timestamp(revision),
+            access_key: String::new(),
+            action,
+        });
+        exclusion
+    }
+
+    #[test]
+    fn latest_withdrawal_applies_in_any_order_of_merges_and_exclusions() {
+        let withdrawn = apply_action(&Exclusion::default(), 1, Withdraw("reason".into()));
+        let reinstated = apply_action(&withdrawn, 2, Reinstate);
+        let restored = Exclusion {
+            withdrawal: apply_action(&reinstated, 3, Withdraw("lost".into())).withdrawal,
+            ..Exclusion::default()
+        };
+        let excluded = apply_action(&withdrawn, 100, Exclude);
+        let name = FileName::default();
+        assert_eq!(
+            excluded.to_withdrawal(&name),
+            withdrawn.to_withdrawal(&name)
+        );
+        for others in [[&reinstated, &restored], [&restored, &reinstated]] {
+            let mut merged = excluded.clone();
+            assert!(
+                others
+                    .iter()
+                    .all(|&other| merged.merge_corrections(other.clone()))
+            );
+            assert_eq!(merged.to_withdrawal(&name), restored.to_withdrawal(&name));
+            assert!(merged.is_excluded && !merged.merge_corrections(reinstated.clone()));
+        }
+    }
 
     #[test]
     fn only_hiding_or_showing_an_object_changes_the_mark_of_a_recent_supersession() {

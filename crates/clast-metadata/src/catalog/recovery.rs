@@ -249,9 +249,11 @@ fn merge_exclusion(
     };
     if transaction.get_format_version() >= FormatVersion::V17
         && let Some(state) = load_state(transaction, name)?
-        && exclusion.merge_history(earlier.history)
+        && exclusion.merge_corrections(earlier)
     {
-        exclusion.revision = state.compute_next_revision(exclusion.revision);
+        let withdrawal_revision = exclusion.withdrawal.map_or(0, |state| state.revision);
+        exclusion.revision =
+            state.compute_next_revision(exclusion.revision.max(withdrawal_revision));
     }
     if current == exclusion {
         return Ok(());

@@ -9,10 +9,12 @@ use futures::future::try_join_all;
 use super::{MetadataClient, Result, Transport};
 use crate::catalog::corrections::ListCorrectedKeys;
 use crate::catalog::position::GetPosition;
+use crate::catalog::recovery::RestoreExclusion;
+use crate::catalog::secondary::SetExclusion;
 use crate::cluster::withdrawals::{
     AcknowledgeWithdrawals, GetWithdrawal, GetWithdrawalAcknowledgements, RecordWithdrawal,
 };
-use crate::{CorrectedKey, FileName, MAX_PAGE_LENGTH, Withdrawal};
+use crate::{CorrectedKey, Exclusion, FileName, MAX_PAGE_LENGTH, Withdrawal, WithdrawalState};
 
 impl<T: Transport> MetadataClient<T> {
     /// Returns the corrected keys from `first` to `last`, both included, in any order.
@@ -55,6 +57,46 @@ impl<T: Transport> MetadataClient<T> {
             .await
     }
 
+    /// Returns the latest withdrawal or reversal that `cluster` has of the key `name`.
+    pub async fn get_withdrawal(&self, name: FileName) -> Result<Option<Withdrawal>> {
+        self.query_cluster(GetWithdrawal { name }).await
+    }
+
+    /// Gives the shard of a stored key the withdrawal that `cluster` has, if that is later than `known`.
+    /// Does nothing before [`FormatVersion::V18`].
+    pub async fn propagate_withdrawal(
+        &self,
+        recovery_epoch: u32,
+        known: &Withdrawal,
+    ) -> Result<()> {
+        if self.transport.get_active_format() < FormatVersion::V18 {
+            return Ok(());
+        }
+        let latest = self.get_withdrawal(known.name.clone()).await?;
+        let Some(latest) = latest.filter(|latest| latest.revision > known.revision) else {
+            return Ok(());
+        };
+        let exclusion = Exclusion {
+            withdrawal: Some(WithdrawalState {
+                revision: latest.revision,
+                is_withdrawn: latest.is_withdrawn,
+            }),
+            ..Exclusion::default()
+        };
+        let FileName { bucket, key } = latest.name;
+        let shard = self.compute_shard(&bucket, &key);
+        let change = SetExclusion {
+            bucket,
+            key,
+            exclusion,
+        };
+        let command = RestoreExclusion {
+            recovery_epoch,
+            change,
+        };
+        self.propose_to_shard(shard, command).await
+    }
+
     /// Withdraws the key `name`, which its shard lacks since a recovery, or undoes that.
     ///
     /// Its revision is in the upper half of the range of the previous recovery epoch. It so exceeds that
@@ -73,10 +115,7 @@ impl<T: Transport> MetadataClient<T> {
         );
         let min_revision = epoch * COUNTER_VALUES_PER_EPOCH + COUNTER_VALUES_PER_EPOCH / 2;
         loop {
-            let revision = match self
-                .query_cluster(GetWithdrawal { name: name.clone() })
-                .await?
-            {
+            let revision = match self.get_withdrawal(name.clone()).await? {
                 Some(stored) if stored.revision < min_revision => min_revision,
                 Some(stored) if stored.is_withdrawn == is_withdrawn => return Ok(()),
                 Some(stored) => stored.revision + 1,

@@ -178,7 +178,7 @@ impl<T: Transport> MetadataClient<T> {
         let exclusion = Exclusion {
             is_excluded,
             revision: current.revision + 1,
-            history: Vec::new(),
+            ..Exclusion::default()
         };
         let command = SetExclusion {
             bucket: bucket.to_owned(),

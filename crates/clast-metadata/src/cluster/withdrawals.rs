@@ -57,6 +57,7 @@ pub(crate) struct GetWithdrawal {
 
 impl Query for GetWithdrawal {
     type Response = Option<Withdrawal>;
+    const IS_ALLOWED_IN_RECOVERY: bool = true;
 
     fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Option<Withdrawal>> {
         Ok(WITHDRAWALS

@@ -158,7 +158,7 @@ async fn exclusion_takes_effect_at_its_publication() {
     let exclusion = Exclusion {
         is_excluded: true,
         revision: 1,
-        history: Vec::new(),
+        ..Exclusion::default()
     };
     let reservation = client.reserve_change(state.get_version(), insert, exclusion.clone());
     let pending = reservation.await.unwrap();
@@ -255,7 +255,7 @@ async fn requested_copy_does_not_undo_what_is_restored_to_an_open_shard() {
     let exclusion = Exclusion {
         is_excluded: true,
         revision: 1,
-        history: Vec::new(),
+        ..Exclusion::default()
     };
     let restoration =
         client.restore_exclusion(OPEN_SHARD_EPOCH, &stale_state.manifest, exclusion.clone());
