@@ -30,7 +30,7 @@ async fn restored_exclusion_applies_only_to_the_content_of_its_copy() {
     let exclusion = Some(Exclusion {
         is_excluded: true,
         revision: 1,
-        history: Vec::new(),
+        ..Exclusion::default()
     });
     for has_same_content in [false, true] {
         for is_lost_write_first in [false, true] {
