@@ -3,12 +3,15 @@
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from support.cluster import wait_until
 from support.processes import count_events, list_followers, stop_process
-from support.s3 import NO_RETRIES
+from support.s3 import NO_RETRIES, Upload
 
 
-def test_holder_that_fails_during_the_confirmation_is_not_counted(start_small_cluster):
+@pytest.mark.parametrize("fault", ["pause_confirmation", "pause_upload_closing"])
+def test_holder_that_fails_during_the_confirmation_is_not_counted(start_small_cluster, fault):
     options = ["--gateways=1", "--catalog-shards=1", "--repair-delay=1h"]
     with start_small_cluster(*options) as cluster, ThreadPoolExecutor() as pool:
         cluster.get_report("cluster", "set", "--rebalance", "off")
@@ -23,11 +26,13 @@ def test_holder_that_fails_during_the_confirmation_is_not_counted(start_small_cl
             [volume_id] = cluster.get_report("stat", "s3://archive/key")["volumes"]
             return cluster.get_report("volume", "show", str(volume_id))
 
-        cluster.set_gateway_faults(["pause_confirmation"], [0])
+        cluster.set_gateway_faults([fault], [0])
+        upload = Upload(client, "archive", "key")
+        parts = upload.upload_parts([b"text"])
         holder = list_followers(cluster, get_volume())[0]
         try:
-            write = pool.submit(client.put_object, **arguments, Body=b"text")
-            wait_until(lambda: count_events(cluster, "pause_confirmation") > 0, "it is paused")
+            write = pool.submit(upload.complete, parts)
+            wait_until(lambda: count_events(cluster, fault) > 0, "it is paused")
             stop_process(cluster, holder, signal.SIGTERM)
             wait_until(lambda: cluster.get_report("status")["nodes_down"] == 1, "it is down")
         finally:

@@ -216,19 +216,24 @@ impl Objects {
             proposal: &mut proposal,
             check_time,
         };
-        let manifest = self
-            .ensure_durability(state, evidence, Some(source))
+        let Some(CompletionRequest { completed, .. }) = completion else {
+            return self.ensure_durability(state, evidence, Some(source)).await;
+        };
+        let state = self
+            .restore_chunks(state, 0..usize::MAX, evidence, Some(source))
             .await?;
-        if let Some(CompletionRequest { completed, .. }) = completion {
-            // The key is taken, so this only closes the upload and releases its chunks. The catalog
-            // would reject the stripes that a revision has taken from `owned_chunks`.
-            proposal.manifest.stripes = StripeList::default();
-            let (metadata, insert) = (&self.cluster.metadata, self.build_insert(&mut proposal));
-            metadata
-                .complete_upload(&completed.upload, completed.parts, insert)
-                .await?;
-        }
-        Ok(manifest)
+        let evidence = Evidence::ConfirmedSince(Instant::now());
+        #[cfg(feature = "fault-injection")]
+        crate::faults::wait_while_set("pause_upload_closing").await;
+        // The key is taken, so this only closes the upload and releases its chunks. The catalog
+        // would reject the stripes that a revision has taken from `owned_chunks`.
+        proposal.manifest.stripes = StripeList::default();
+        let (metadata, insert) = (&self.cluster.metadata, self.build_insert(&mut proposal));
+        metadata
+            .complete_upload(&completed.upload, completed.parts, insert)
+            .await?;
+        // That command can take as long as an election.
+        self.ensure_durability(state, evidence, None).await
     }
 
     /// Takes back the `chunks` of an insert that the catalog has refused.

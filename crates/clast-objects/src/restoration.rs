@@ -136,7 +136,7 @@ impl Objects {
     }
 
     /// Establishes P1 for the key's copy, and for the chunks of its manifest with an index in `page`.
-    async fn restore_chunks(
+    pub(crate) async fn restore_chunks(
         &self,
         mut state: KeyState,
         page: Range<usize>,
