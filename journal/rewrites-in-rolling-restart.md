@@ -13,4 +13,10 @@ repeated checks while a rewrite runs, and one round of probes after each rewrite
 
 `test_return_of_a_holder_ends_the_rewrite_of_its_stripes` shows it for both kinds of key.
 
-At a load average of about 300 on 32 cores, the tester's script still got one 503 after five rewrites. On the idle machine it passed. This is open, and has no test.
+On an overloaded machine the script still got a 503, and it follows the documented procedure. That lets 8 holders be down at once, so slow starts overlap. Of 60 nodes a volume has 48, so with three down,
+under 1% of the volumes are complete. No number of rewrites can succeed if each takes longer than the time between two stops.
+
+So the restarts now wait for the write. A write whose rewrite has ended without a complete copy says so in its gateway's lease, from format 18, and `ok-to-stop --require-writes` refuses to stop another node until it has finished.
+After its last attempt it waits 30 s for the holders, which covers the 2 s until the next renewal. The cost is a slower rolling restart beside large uploads. Restarts without that option do not wait.
+
+`test_every_gateway_refuses_a_stop_until_a_repeated_rewrite_has_ended` shows the refusal. I saw it fail without the fix.

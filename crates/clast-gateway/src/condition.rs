@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use clast_metadata::{ClusterView, GatewayCondition};
+use clast_objects::Objects;
 use clast_planner::{GatewayId, NodeId, Timestamp};
 use clast_runtime::cluster::ClusterHandle;
 use parking_lot::Mutex;
@@ -25,6 +26,7 @@ impl ConditionObserver {
         &self,
         view: &ClusterView,
         gateway: GatewayId,
+        objects: &Objects,
     ) -> GatewayCondition {
         let ages = &mut *self.suspicion_ages.lock();
         *ages = (view.topology().nodes())
@@ -37,6 +39,7 @@ impl ConditionObserver {
                 .filter(|&&age| age >= UNREACHABLE_RENEWAL_COUNT)
                 .count(),
             query_errors: self.query_errors.lock().clone(),
+            has_repeated_rewrites: objects.has_repeated_rewrites(),
         }
     }
 

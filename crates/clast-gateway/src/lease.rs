@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use clast_metadata::{GatewayRecord, MetadataError, Rejection};
+use clast_objects::Objects;
 use clast_planner::{GatewayId, GatewaySession};
 use clast_runtime::cluster::{ClusterHandle, wait_for_view};
 use clast_runtime::worker::TaskGroup;
@@ -25,6 +26,7 @@ const EXPIRY_RENEWAL_COUNT: u64 = 5;
 /// Renews this gateway's lease, and expires those of others.
 pub(crate) struct LeaseKeeper {
     pub cluster: Arc<ClusterHandle>,
+    pub objects: Objects,
     pub tasks: TaskGroup,
     pub needs_restart: Arc<AtomicBool>,
 }
@@ -53,7 +55,11 @@ impl LeaseKeeper {
                 return self.request_restart("a rollback of the metadata");
             }
             let session = self.cluster.session;
-            let condition = observer.observe_condition(&self.cluster.get_view(), session.gateway);
+            let condition = observer.observe_condition(
+                &self.cluster.get_view(),
+                session.gateway,
+                &self.objects,
+            );
             match self.cluster.metadata.renew_lease(session, condition).await {
                 Ok(()) if is_removed(&self.cluster) => {
                     return self.request_restart("`clast cluster remove`");

@@ -153,6 +153,7 @@ pub(crate) fn start_gateway(
     let (needs_restart, node_latencies) = (Arc::default(), Arc::default());
     let lease_keeper = LeaseKeeper {
         cluster: cluster.clone(),
+        objects: objects.clone(),
         tasks: tasks.clone(),
         needs_restart: Arc::clone(&needs_restart),
     };

@@ -3,8 +3,12 @@
 //! In a rolling restart, a long rewrite ends with another holder down, which the new stripes are
 //! likely to have too. So every copy of a stripe stays a candidate, and the copies are checked again
 //! during a rewrite, which is cancelled as soon as each stripe has a complete one.
+//!
+//! Restarts can overlap so that no copy is ever complete. `ok-to-stop` therefore delays the next one
+//! while a write repeats its rewrite.
 
 use std::collections::{BTreeSet, HashSet};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use clast_common::retry::Backoff;
@@ -18,6 +22,24 @@ use crate::{ObjectError, Objects};
 
 const INITIAL_CHECK_DELAY: Duration = Duration::from_millis(250);
 const MAX_CHECK_DELAY: Duration = Duration::from_millis(500);
+/// After its last rewrite, a write waits this long for the restarts that have already begun.
+const HOLDER_RETURN_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Is counted as one repeated rewrite until its drop.
+struct RepeatedRewriteGuard<'count>(&'count AtomicUsize);
+
+impl<'count> RepeatedRewriteGuard<'count> {
+    fn new(count: &'count AtomicUsize) -> Self {
+        count.fetch_add(1, Ordering::Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for RepeatedRewriteGuard<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
 
 /// The copies of the stripes of one manifest, and what the request knows about their chunks.
 pub(crate) struct StripeCopies {
@@ -101,6 +123,14 @@ pub(crate) struct CompleteManifest {
 }
 
 impl Objects {
+    /// Returns whether a write has stored its degraded stripes again, and still lacks a complete copy.
+    pub fn has_repeated_rewrites(&self) -> bool {
+        self.holder_monitor
+            .repeated_rewrite_count
+            .load(Ordering::Relaxed)
+            > 0
+    }
+
     /// Rewrites stripes until each has a complete copy. The content is read from `source`, which may
     /// have other stripes, or else from the copies.
     pub(crate) async fn replace_degraded_stripes(
@@ -110,6 +140,7 @@ impl Objects {
     ) -> Result<CompleteManifest, ObjectError> {
         let (mut new_chunks, mut check_time) = (Vec::new(), Instant::now());
         let (mut min_degraded_count, mut failure_count) = (usize::MAX, 0);
+        let mut guard = None;
         loop {
             let mut manifest = copies.select_copies();
             let degraded_count = copies.count_degraded_chunks(&manifest);
@@ -124,11 +155,19 @@ impl Objects {
                     check_time,
                 });
             }
+            if copies.versions.len() > 1 {
+                guard.get_or_insert_with(|| {
+                    RepeatedRewriteGuard::new(&self.holder_monitor.repeated_rewrite_count)
+                });
+            }
             // A rewrite that leaves fewer degraded chunks than any before is no failure.
             failure_count += usize::from(degraded_count >= min_degraded_count);
             min_degraded_count = min_degraded_count.min(degraded_count);
             if failure_count == MAX_ATTEMPT_COUNT {
-                return Err(describe_exhausted_attempts());
+                let wait = self.wait_for_complete_copies(&mut copies);
+                let result = tokio::time::timeout(HOLDER_RETURN_TIMEOUT, wait).await;
+                check_time = result.map_err(|_| describe_exhausted_attempts())?;
+                continue;
             }
             let degraded = copies.degraded.clone();
             let written_chunks = tokio::select! {
@@ -141,6 +180,8 @@ impl Objects {
             };
             copies.add_version(manifest, &written_chunks);
             new_chunks.extend(written_chunks);
+            #[cfg(feature = "fault-injection")]
+            crate::faults::wait_while_set("pause_relocation_check").await;
             check_time = self.probe_copies(&mut copies).await?;
         }
     }

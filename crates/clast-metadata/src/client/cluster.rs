@@ -185,9 +185,10 @@ impl<T: Transport> MetadataClient<T> {
     pub async fn renew_lease(
         &self,
         session: GatewaySession,
-        condition: GatewayCondition,
+        mut condition: GatewayCondition,
     ) -> Result<()> {
         let renewal_count = self.renewal_count.fetch_add(1, Ordering::Relaxed) + 1;
+        condition.has_repeated_rewrites &= self.transport.get_active_format() >= FormatVersion::V18;
         let has_conditions = self.transport.get_active_format() >= FormatVersion::V16;
         self.propose_to_cluster(RenewLease {
             session,

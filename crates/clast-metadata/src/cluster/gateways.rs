@@ -110,8 +110,9 @@ impl Command for RenewLease {
     type Response = ();
 
     fn get_required_format(&self) -> FormatVersion {
-        match self.condition {
+        match &self.condition {
             None => FormatVersion::V1,
+            Some(condition) if condition.has_repeated_rewrites => FormatVersion::V18,
             Some(_) => FormatVersion::V16,
         }
     }

@@ -146,6 +146,9 @@ pub struct GatewayCondition {
     pub unreachable_node_count: usize,
     /// The error of a query that a leader keeps refusing, by the name of its group.
     pub query_errors: BTreeMap<String, String>,
+    /// Whether a write needs its holders to stop restarting. Absent before format 18.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_repeated_rewrites: bool,
 }
 
 impl GatewayRecord {

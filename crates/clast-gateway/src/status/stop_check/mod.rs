@@ -17,6 +17,7 @@ use clast_planner::{Membership, Node, Topology};
 use clast_protocol::{DISK_PROBE_TIMEOUT, Probe, ProbeDisks};
 use clast_rpc::{CallError, Payload, TransportError};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
+use clast_runtime::names::format_names;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -87,7 +88,7 @@ pub enum StopFindingKind {
     MetadataUnavailable,
     /// No gateway would remain.
     LastGateway,
-    /// Too few nodes would remain to place a volume.
+    /// Too few nodes would remain to place a volume, or a write waits for restarts to pause.
     WritesStop,
     /// Other nodes, or some of their slots, do not count.
     UnavailableNodes,
@@ -153,6 +154,7 @@ impl StatusReporter {
         if let Some(message) = self.history.format_lost_history() {
             return Ok(create_metadata_refusal(message));
         }
+        let rewrite_finding = self.find_repeated_rewrites(&view, &request);
         let mut observations = Observations {
             profile: cluster.profile,
             request,
@@ -169,7 +171,38 @@ impl StatusReporter {
             let nodes = list_site_nodes(view.topology(), site);
             observations.assess_batches(nodes, &Vec::from_iter(volumes))
         };
-        Ok(run_blocking(assess).await)
+        let mut report = run_blocking(assess).await;
+        if let Some(finding) = rewrite_finding {
+            report.reasons.push(finding);
+            report.is_safe = false;
+            report.batches.clear();
+        }
+        Ok(report)
+    }
+
+    /// Returns a reason to refuse `request` if a write needs its holders to stop restarting.
+    fn find_repeated_rewrites(
+        &self,
+        view: &ClusterView,
+        request: &StopRequest,
+    ) -> Option<StopFinding> {
+        let is_node = |name: &String| view.topology().find_node(name).is_some();
+        if !request.require_writes || (request.site.is_none() && !request.names.iter().any(is_node))
+        {
+            return None;
+        }
+        let records = view.gateways().filter(|record| {
+            if record.session == self.cluster.session {
+                return self.objects.has_repeated_rewrites();
+            }
+            record.is_live
+                && (record.condition.as_ref())
+                    .is_some_and(|condition| condition.has_repeated_rewrites)
+        });
+        let names = format_names(records.map(|record| &record.name))?;
+        Some(StopFindingKind::WritesStop.with_message(format!(
+            "These gateways have writes that cannot finish while their holders keep stopping: {names}."
+        )))
     }
 }
 
