@@ -4,6 +4,7 @@
 //! high its priority is.
 
 use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
 
 use clast_planner::repair::{Assessment, RepairPriority};
 use clast_planner::{Timestamp, VolumeId};
@@ -98,11 +99,11 @@ impl RepairQueue {
         );
     }
 
-    /// Extends the backoff after an attempt that a retry would repeat in full, so that audits and
-    /// copies which restore nothing take a small share of the disks' time.
-    pub fn defer_volume(&mut self, volume: VolumeId, now: Timestamp) {
+    /// Extends the backoff after an attempt that a retry would repeat in full, so that audits which
+    /// restore nothing take a small share of the disks' time.
+    pub fn defer_volume(&mut self, volume: VolumeId, attempt_duration: Duration, now: Timestamp) {
         if let Some(backoff) = self.backoffs.get_mut(&volume) {
-            let delay_ms = now.0.saturating_sub(backoff.attempt_time.0) * DEFERRAL_FACTOR;
+            let delay_ms = attempt_duration.as_millis() as u64 * DEFERRAL_FACTOR;
             backoff.retry_time = backoff
                 .retry_time
                 .max(Timestamp(now.0 + delay_ms.min(MAX_DEFERRAL_MS)));
@@ -131,8 +132,6 @@ impl RepairQueue {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use clast_codec::{Matrix, Profile};
     use clast_planner::repair::{RepairDelays, RepairSchedule};
     use clast_planner::{Generation, Liveness, Node, NodeId, SiteId, Slot, Volume};
@@ -187,7 +186,7 @@ mod tests {
         };
         let mut queue = RepairQueue::default();
         queue.record_failure(volume.id, Timestamp(10_000), Timestamp(30_000));
-        queue.defer_volume(volume.id, Timestamp(30_000));
+        queue.defer_volume(volume.id, Duration::from_secs(20), Timestamp(30_000));
         let since = Timestamp(28_000);
         for (liveness, expected_ms) in [(Liveness::Up, 230_000), (Liveness::Down { since }, 33_000)]
         {

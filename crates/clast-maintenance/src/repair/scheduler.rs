@@ -6,7 +6,7 @@
 use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, MetadataError};
@@ -53,8 +53,21 @@ struct Scheduler {
 struct Attempt {
     volume: VolumeId,
     start_time: Timestamp,
+    /// `start_time` on the monotonic clock, because the wall clock may jump during the attempt.
+    start_instant: Instant,
     /// Whether a change since `start_time` may let a retry do more.
     is_outdated: bool,
+}
+
+impl Attempt {
+    /// Delays the next attempt. That of a stuck volume is at most a minute away, so only one whose
+    /// ranges are all undecodable is deferred.
+    fn schedule_retry(&self, queue: &mut RepairQueue, error: Option<&RepairError>, now: Timestamp) {
+        queue.record_failure(self.volume, self.start_time, now);
+        if matches!(error, Some(RepairError::OnlyUndecodableRanges)) && !self.is_outdated {
+            queue.defer_volume(self.volume, self.start_instant.elapsed(), now);
+        }
+    }
 }
 
 pub(super) async fn run_scheduler(coordinator: Arc<Coordinator>) {
@@ -127,6 +140,7 @@ impl Scheduler {
             }
             if has_new_damage(volume, previous)
                 || volume.salvaged_files != previous.salvaged_files
+                || volume.retained_files != previous.retained_files
                 || volume.unreferenced != previous.unreferenced
             {
                 self.queue.clear_backoff(id);
@@ -264,6 +278,7 @@ impl Scheduler {
             Attempt {
                 volume,
                 start_time,
+                start_instant: Instant::now(),
                 is_outdated: false,
             },
         );
@@ -289,20 +304,12 @@ impl Scheduler {
             Some(RepairError::Metadata(MetadataError::Unavailable(_)))
         );
         let is_undecodable = matches!(repair_error, Some(RepairError::OnlyUndecodableRanges));
-        let is_deferred =
-            is_undecodable || matches!(repair_error, Some(RepairError::NothingRestored));
-        let (task, error) = match result {
-            Ok((task, result)) => (task, result.err().map(|error| error.to_string())),
+        let (task, error) = match &result {
+            Ok((task, _)) => (*task, repair_error.map(ToString::to_string)),
             Err(error) => (error.id(), Some(error.to_string())),
         };
-        let Attempt {
-            volume,
-            start_time,
-            is_outdated,
-        } = self
-            .running_volumes
-            .remove(&task)
-            .expect("every task has a volume");
+        let attempt = (self.running_volumes.remove(&task)).expect("every task has a volume");
+        let volume = attempt.volume;
         match error {
             None => {
                 self.stuck_reasons.lock().remove(&volume);
@@ -315,11 +322,7 @@ impl Scheduler {
                 } else if !lacks_quorum {
                     self.stuck_reasons.lock().insert(volume, error);
                 }
-                self.queue
-                    .record_failure(volume, start_time, Timestamp::now());
-                if is_deferred && !is_outdated {
-                    self.queue.defer_volume(volume, Timestamp::now());
-                }
+                attempt.schedule_retry(&mut self.queue, repair_error, Timestamp::now());
             }
         }
         self.update_view().await;
@@ -386,6 +389,37 @@ fn diff_node_states(view: &ClusterView, previous: &ClusterView) -> Vec<NodeId> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Returns the delay after an attempt of 13 s that ends with `error`, and during which the wall
+    /// clock advances by `wall_duration_ms`.
+    fn compute_retry_delay_ms(error: RepairError, wall_duration_ms: u64) -> u64 {
+        let (mut queue, volume) = (RepairQueue::default(), VolumeId(1));
+        let attempt = Attempt {
+            volume,
+            start_time: Timestamp(0),
+            start_instant: Instant::now() - Duration::from_secs(13),
+            is_outdated: false,
+        };
+        attempt.schedule_retry(&mut queue, Some(&error), Timestamp(wall_duration_ms));
+        let priority = RepairPriority {
+            available_slot_count: 48,
+            volume,
+        };
+        queue.insert_volume(priority, Timestamp(0));
+        queue.get_next_start_time().unwrap().0 - wall_duration_ms
+    }
+
+    #[test]
+    fn clock_jump_during_an_attempt_does_not_extend_its_deferral() {
+        let delay_ms = compute_retry_delay_ms(RepairError::OnlyUndecodableRanges, 3_600_000);
+        assert!((130_000..1_000_000).contains(&delay_ms), "{delay_ms} ms");
+    }
+
+    #[test]
+    fn volume_whose_helpers_failed_is_retried_within_a_minute() {
+        let delay_ms = compute_retry_delay_ms(RepairError::NothingRestored, 13_000);
+        assert!(delay_ms <= 60_000, "{delay_ms} ms");
+    }
 
     #[test]
     fn only_a_critical_volume_starts_while_the_ordinary_workers_are_busy() {
