@@ -14,10 +14,10 @@ slot files that the failing recovery saw.
 Tests: `release_that_holders_missed_is_a_loss_only_if_it_may_hold_a_manifest_copy` and
 `tail_is_uncommitted_if_more_files_of_its_write_epoch_than_the_tolerance_end_before_it`, both seen to fail without the fixes. The other three fixes have only the simulation as their test.
 
-Two cases are left. If at most 3 reachable files lack an interrupted manifest copy, and the absent holders could complete it, the files look exactly like those of an
-acknowledged key with old disks. The recovery must report that.
+Simulation seed 3890 of 56459e4 showed another case: three original files have an interrupted append, two holders are absent, and the other four files were repaired since and end before it.
+The rule for interrupted manifest copies could not be applied to every tail, because an unfinished transfer of format 2 has the same header as a finished one, so a real loss would go unreported
+(`files_of_unfinished_transfers_do_not_hide_the_tail`). A file that is created in format 18 now has header version 2, which rules that out, and the rule applies to every tail that such files lack.
+Older files still lead to the report. `tail_that_more_repaired_files_than_the_tolerance_lack_is_no_loss` was seen to fail without the rule, and
+`only_files_that_are_created_in_format_18_get_the_second_header_version` checks the header.
 
-In the second (simulation seed 3890 of 56459e4), three original files have an interrupted append, two holders are absent, and the other four files were repaired since and end before
-it. Applying the rule for interrupted manifest copies to every tail removed that report, but failed `files_of_unfinished_transfers_do_not_hide_the_tail`: an unfinished transfer
-of format 2 has the same header as a finished one, so a real loss would go unreported. The attempt was undone. A fix needs a header that proves a finished transfer.
-`known_issue_tail_that_more_repaired_files_than_the_tolerance_lack_is_no_loss` shows the case. The report ends when the holders return.
+One case [has no fix](ambiguous-interrupted-append.md): an interrupted manifest copy that at most 3 reachable files lack.

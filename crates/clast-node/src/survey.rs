@@ -33,6 +33,7 @@ impl StorageNode {
             slot_file: slot.id(),
             length: slot.length(),
             write_epoch: slot.get_write_epoch(),
+            marks_unfinished_transfer: slot.marks_unfinished_transfer(),
             was_opened: slot.get_open_time().is_some(),
         });
         Ok(headers.collect())

@@ -46,7 +46,7 @@ pub const SLOT_HEADER: Target = Target {
     build_examples: || {
         let id = SlotFileId::default();
         vec![
-            encode_header(&PARAMETERS, id, WriteEpoch(3)).into(),
+            encode_header(&PARAMETERS, id, 1, WriteEpoch(3)).into(),
             format_file_name(id).into(),
         ]
     },
@@ -144,7 +144,12 @@ fn check_slot_header(input: &[u8]) -> bool {
     let check_sector = |sector: &[u8; SECTOR_LENGTH]| {
         let id = SlotFileId::default();
         verify_header(&PARAMETERS, id, sector)
-            .map(|write_epoch| assert_eq!(encode_header(&PARAMETERS, id, write_epoch), *sector))
+            .map(|(version, write_epoch)| {
+                assert_eq!(
+                    encode_header(&PARAMETERS, id, version, write_epoch),
+                    *sector
+                )
+            })
             .is_ok()
     };
     input

@@ -43,6 +43,9 @@ pub struct SlotHeader {
     /// Whether the file has been opened for appends since the node started.
     #[serde(default)]
     pub was_opened: bool,
+    /// Whether `write_epoch` is known to be [`WriteEpoch::UNFINISHED`] until the file's transfer has finished.
+    #[serde(default)]
+    pub marks_unfinished_transfer: bool,
 }
 
 /// Scans the records from `offset`, as far as the node chooses.

@@ -36,6 +36,8 @@ pub(crate) struct VerifiedFile {
     /// The length of the file, unless its transfer is unfinished or ran while the volume was
     /// unreconciled. Such a file lacks committed records, so it is no evidence against any.
     pub witnessed_length: Option<u64>,
+    /// Whether the header rules out an unfinished transfer of format 1 or 2, which has a `witnessed_length`.
+    pub marks_unfinished_transfer: bool,
     /// The key of the records, if they were audited.
     pub tag_key_id: Option<u32>,
 }
@@ -154,7 +156,15 @@ impl Evidence {
             (undecodable.difference(&unreferenced)).intersection(&coverage.unexplained);
         if choices.iter().any(Option::is_some) {
             let tail = RangeSet::from(vec![(length, u64::MAX)]);
-            unexplained_holes.extend(coverage.unrefuted.intersection(&tail).iter());
+            let refuted =
+                self.find_uncommitted_tails(&extents, |file| file.marks_unfinished_transfer);
+            unexplained_holes.extend(
+                coverage
+                    .unrefuted
+                    .intersection(&tail)
+                    .difference(&refuted)
+                    .iter(),
+            );
         }
         let open_holes = undecodable.difference(&unreferenced);
         // A retained file may have been deleted in the lost history. It stays listed, but nothing waits
@@ -165,7 +175,8 @@ impl Evidence {
             && self.is_first_tail_refuted(&extents, length..coverage.possible_length);
         let is_awaited =
             |&index: &usize| !is_settled && slots[index].may_have_other_file(&awaited_holes);
-        let uncommitted = (self.find_uncommitted_tails(&extents)).intersection(&undecodable);
+        let uncommitted =
+            (self.find_uncommitted_tails(&extents, |_| true)).intersection(&undecodable);
         Some(Reconciled {
             volume,
             awaited_slots: (0..slots.len()).filter(is_awaited).collect(),
@@ -199,11 +210,15 @@ impl Evidence {
     }
 
     /// Returns the offsets of each write epoch that lie beyond the end of more of its files than the
-    /// tolerance. A commit needs every slot (I2), so none covered them.
-    fn find_uncommitted_tails(&self, extents: &BTreeMap<WriteEpoch, Range<u64>>) -> RangeSet {
+    /// tolerance, among those that are `is_counted`. A commit needs every slot (I2), so none covered them.
+    fn find_uncommitted_tails(
+        &self,
+        extents: &BTreeMap<WriteEpoch, Range<u64>>,
+        is_counted: impl Fn(&VerifiedFile) -> bool,
+    ) -> RangeSet {
         let find_tail = |(&epoch, extent): (&WriteEpoch, &Range<u64>)| {
             let mut slot_lengths = BTreeMap::new();
-            for file in &self.files {
+            for file in self.files.iter().filter(|file| is_counted(file)) {
                 if let Some(length) = file.witnessed_length
                     && (file.runs.last()).is_some_and(|(last_epoch, _)| *last_epoch == epoch)
                 {

@@ -167,6 +167,7 @@ fn match_entry(entry: &Volume, node: NodeId, header: &SlotHeader) -> Option<Veri
         runs: list_committed_runs(entry),
         data_ranges: RangeSet::default(),
         witnessed_length: get_witnessed_length(header),
+        marks_unfinished_transfer: header.marks_unfinished_transfer,
         tag_key_id: None,
     })
 }
@@ -185,6 +186,7 @@ async fn audit_file(
         runs: Vec::new(),
         data_ranges: RangeSet::default(),
         witnessed_length: get_witnessed_length(header),
+        marks_unfinished_transfer: header.marks_unfinished_transfer,
         tag_key_id: None,
     };
     let mut volume = Volume::new(slot_file.volume, Arc::new(Matrix::zero(0, 0)), Vec::new());

@@ -87,6 +87,11 @@ impl DataDirectory {
         &self.path
     }
 
+    /// Returns the format version in the stamp. Blocks.
+    pub(super) fn get_format_version(&self) -> clast_rpc::FormatVersion {
+        self.stamp.get_format_version()
+    }
+
     pub fn identity(&self) -> &DiskIdentity {
         &self.identity
     }

@@ -12,7 +12,10 @@ pub const HEADER_LENGTH: u64 = 4096;
 pub const SECTOR_LENGTH: usize = 512;
 
 const MAGIC: [u8; 8] = *b"CLASTSLT";
-const FORMAT_VERSION: u16 = 1;
+/// An unfinished transfer of format 1 or 2 has the same header as a finished one.
+pub const FIRST_HEADER_VERSION: u16 = 1;
+/// The file was created in format 18 or later, so its write epoch shows whether its transfer has finished.
+pub const LATEST_HEADER_VERSION: u16 = 2;
 const CRC_END: usize = MAGIC.len() + 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,6 +27,9 @@ pub enum HeaderError {
     #[error("slot file header names another cluster, profile, volume, slot or generation")]
     Mismatch,
 }
+
+/// The version and the write epoch of a valid header.
+pub type HeaderResult = Result<(u16, WriteEpoch), HeaderError>;
 
 pub fn format_file_name(id: SlotFileId) -> String {
     format!("{}-{}-{}.slot", id.volume.0, id.slot.0, id.generation.0)
@@ -43,12 +49,13 @@ pub fn parse_file_name(name: &str) -> Option<SlotFileId> {
 pub fn encode_header(
     parameters: &ClusterParameters,
     id: SlotFileId,
+    version: u16,
     write_epoch: WriteEpoch,
 ) -> [u8; SECTOR_LENGTH] {
     let mut sector = [0; SECTOR_LENGTH];
     let (mut prefix, fields) = sector.split_at_mut(CRC_END);
     let mut writer = &mut *fields;
-    writer.put_u16_le(FORMAT_VERSION);
+    writer.put_u16_le(version);
     writer.put_u32_le(write_epoch.0);
     writer.put_slice(&parameters.cluster_id.0);
     writer.put_u64_le(id.volume.0);
@@ -60,23 +67,23 @@ pub fn encode_header(
     sector
 }
 
-/// Checks that `sector` is the header of slot file `id`, and returns its write epoch.
+/// Checks that `sector` is the header of slot file `id`, and returns its version and write epoch.
 pub fn verify_header(
     parameters: &ClusterParameters,
     id: SlotFileId,
     sector: &[u8; SECTOR_LENGTH],
-) -> Result<WriteEpoch, HeaderError> {
+) -> HeaderResult {
     let (prefix, mut fields) = sector.split_at(CRC_END);
     if !prefix.starts_with(&MAGIC) || !prefix.ends_with(&compute_crc(&[fields])) {
         return Err(HeaderError::Corrupt);
     }
     let version = fields.get_u16_le();
-    if version != FORMAT_VERSION {
+    if !(FIRST_HEADER_VERSION..=LATEST_HEADER_VERSION).contains(&version) {
         return Err(HeaderError::Version(version));
     }
     let write_epoch = WriteEpoch(fields.get_u32_le());
-    if *sector != encode_header(parameters, id, write_epoch) {
+    if *sector != encode_header(parameters, id, version, write_epoch) {
         return Err(HeaderError::Mismatch);
     }
-    Ok(write_epoch)
+    Ok((version, write_epoch))
 }

@@ -7,12 +7,12 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64, Ordering};
 use std::time::Instant;
 
 use clast_planner::{SlotFileId, WriteEpoch};
 use clast_protocol::{IoClass, SlotError};
-use clast_rpc::ClusterParameters;
+use clast_rpc::{ClusterParameters, FormatVersion};
 use parking_lot::{Mutex, MutexGuard};
 use quick_cache::sync::Cache;
 
@@ -21,7 +21,10 @@ use super::append::AppendQueue;
 use super::condition::{Condition, FileState, PathState};
 use super::directory::DataDirectory;
 use super::disk::{self, DiskFile, FaultKind};
-use super::header::{HEADER_LENGTH, HeaderError, SECTOR_LENGTH, encode_header, verify_header};
+use super::header::{
+    FIRST_HEADER_VERSION, HEADER_LENGTH, HeaderError, HeaderResult, LATEST_HEADER_VERSION,
+    SECTOR_LENGTH, encode_header, verify_header,
+};
 use super::queue::{DiskQueue, SYNC_COST, compute_transfer_cost};
 use super::read::ReadErrors;
 use super::transfer::Transfer;
@@ -75,6 +78,8 @@ pub struct SlotFile {
     length: AtomicU64,
     /// A copy of the writer's write epoch, for threads that must not wait for the disk.
     write_epoch: AtomicU32,
+    /// Never changes once the file exists.
+    header_version: AtomicU16,
     pub(super) state: FileState,
     is_created: AtomicBool,
     pub(super) open_time: Mutex<Option<Instant>>,
@@ -93,6 +98,7 @@ impl SlotFile {
             context,
             length: AtomicU64::new(0),
             write_epoch: AtomicU32::new(WriteEpoch::default().0),
+            header_version: AtomicU16::new(FIRST_HEADER_VERSION),
             state: FileState::default(),
             is_created: AtomicBool::new(false),
             open_time: Mutex::default(),
@@ -109,7 +115,8 @@ impl SlotFile {
     pub fn load_state(&mut self) -> Result<(), DirectoryError> {
         let path = self.get_path();
         match self.read_header() {
-            Ok((Ok(write_epoch), length)) => {
+            Ok((Ok((version, write_epoch)), length)) => {
+                self.header_version.store(version, Ordering::Release);
                 self.reset_writer(&mut self.writer.lock(), write_epoch);
                 self.publish_length(length);
             }
@@ -151,6 +158,11 @@ impl SlotFile {
     /// Returns when this process last opened the file for appends, if it has.
     pub fn get_open_time(&self) -> Option<Instant> {
         *self.open_time.lock()
+    }
+
+    /// Returns whether the header's write epoch is known to be 0 for as long as a transfer is unfinished.
+    pub fn marks_unfinished_transfer(&self) -> bool {
+        self.header_version.load(Ordering::Acquire) > FIRST_HEADER_VERSION
     }
 
     /// Returns the header's write epoch.
@@ -253,6 +265,10 @@ impl SlotFile {
         if self.directory.detect_unmount() {
             return Err(SlotError::DiskStalled);
         }
+        // Older programs refuse the directory by then, and no gateway of format 1 or 2 can connect.
+        if self.directory.get_format_version() >= FormatVersion::V18 {
+            (self.header_version).store(LATEST_HEADER_VERSION, Ordering::Release);
+        }
         let mut header = self.build_header(write_epoch).to_vec();
         header.resize(HEADER_LENGTH as usize, 0);
         self.queue().charge_operation(2 * SYNC_COST);
@@ -270,7 +286,8 @@ impl SlotFile {
     }
 
     pub(super) fn build_header(&self, write_epoch: WriteEpoch) -> [u8; SECTOR_LENGTH] {
-        encode_header(&self.context.parameters, self.id, write_epoch)
+        let version = self.header_version.load(Ordering::Acquire);
+        encode_header(&self.context.parameters, self.id, version, write_epoch)
     }
 
     /// Writes the concatenated `records` to `file` at `offset` in record space. Does not sync.
@@ -350,8 +367,8 @@ impl SlotFile {
         self.directory.get_slot_path(self.id)
     }
 
-    /// Returns the header's write epoch and the file's length in record space.
-    fn read_header(&self) -> io::Result<(Result<WriteEpoch, HeaderError>, u64)> {
+    /// Returns the header's version and write epoch, and the file's length in record space.
+    fn read_header(&self) -> io::Result<(HeaderResult, u64)> {
         let file = DiskFile::open(&self.get_path(), self.queue())?;
         let mut sector = [0; SECTOR_LENGTH];
         file.as_reader().read_exact_at(&mut sector, 0)?;

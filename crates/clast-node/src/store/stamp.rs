@@ -103,6 +103,11 @@ impl StampFile {
         &self.path
     }
 
+    /// Returns the durable format version. Blocks.
+    pub fn get_format_version(&self) -> FormatVersion {
+        self.stored.lock().format_version
+    }
+
     /// Durably applies `update`, but never lowers the format version. Blocks.
     pub fn apply_update(&self, update: &StampUpdate) -> io::Result<()> {
         let mut stored = self.stored.lock();

@@ -2,7 +2,7 @@ use std::fs::{self, File};
 
 use clast_node::SlotRequirement;
 use clast_planner::WriteEpoch;
-use clast_protocol::{DiskState, Probe, SlotError};
+use clast_protocol::{DiskState, ListSlotHeaders, Probe, SlotError};
 use clast_rpc::{Activation, FormatVersion};
 use rustix::fs::{CWD, Mode, mkfifoat};
 
@@ -25,6 +25,40 @@ async fn a_hung_disk_does_not_block_a_format_activation() {
     let stamp = fs::read_to_string(directories[1].join("identity.toml")).unwrap();
     assert!(stamp.contains("format_version = 2"), "{stamp}");
     File::open(pipe_path).unwrap();
+}
+
+#[tokio::test]
+async fn only_files_that_are_created_in_format_18_get_the_second_header_version() {
+    let network = TestNetwork::new();
+    let directories = [network.get_directory("data")];
+    let node = network.open_node("node", &directories).await.unwrap();
+    node.storage.check_slots(Vec::new()).await;
+    let slots = [0, 1].map(|slot| create_slot_id(slot, 1));
+    for (slot, version) in slots
+        .into_iter()
+        .zip([FormatVersion::V17, FormatVersion::V18])
+    {
+        let activation = Activation::sign(network.gateway.gateway_keys().unwrap(), version);
+        let format = network.gateway.active_format();
+        format.apply_activation(activation).unwrap();
+        node.call(Probe).await.unwrap();
+        node.open_slot(slot, 1, 0).await.unwrap();
+    }
+    // A new write epoch rewrites the header.
+    for slot in slots {
+        node.open_slot(slot, 2, 0).await.unwrap();
+    }
+    node.shut_down().await;
+    let node = network.open_node("node", &directories).await.unwrap();
+    node.storage.check_slots(Vec::new()).await;
+    let mut headers = node.call(ListSlotHeaders).await.unwrap();
+    headers.sort_by_key(|header| header.slot_file);
+    let flags = Vec::from_iter(
+        headers
+            .iter()
+            .map(|header| header.marks_unfinished_transfer),
+    );
+    assert_eq!(flags, [false, true]);
 }
 
 #[tokio::test]

@@ -22,6 +22,7 @@ fn create_evidence(runs: &[(u32, Range<u64>)]) -> Evidence {
         tag_key_id: None,
         data_ranges: RangeSet::default(),
         witnessed_length: Some(runs.last().map_or(0, |(_, range)| range.end)),
+        marks_unfinished_transfer: false,
         id: entry.get_slot_file(index),
         row: entry.matrix.row(index.as_usize()).to_vec(),
         runs: Vec::from_iter(
@@ -449,8 +450,7 @@ fn tail_is_uncommitted_if_more_files_of_its_write_epoch_than_the_tolerance_end_b
 }
 
 #[test]
-#[should_panic(expected = "an uncommitted tail is reported as a loss")]
-fn known_issue_tail_that_more_repaired_files_than_the_tolerance_lack_is_no_loss() {
+fn tail_that_more_repaired_files_than_the_tolerance_lack_is_no_loss() {
     let mut evidence = create_evidence(&[(1, 0..80)]);
     evidence.entry = None;
     evidence.files.truncate(7);
@@ -459,12 +459,19 @@ fn known_issue_tail_that_more_repaired_files_than_the_tolerance_lack_is_no_loss(
     }
     for file in &mut evidence.files[3..] {
         file.id.generation.0 += 100;
+        file.marks_unfinished_transfer = true;
     }
     let holes = evidence.reconcile_volume().unwrap().unexplained_holes;
     assert!(
         holes.is_empty(),
         "an uncommitted tail is reported as a loss"
     );
+    // The short files may have been superseded before a later write epoch.
+    for file in &mut evidence.files[..3] {
+        file.runs = vec![(WriteEpoch(1), 0..80), (WriteEpoch(2), 80..100)];
+    }
+    let holes = evidence.reconcile_volume().unwrap().unexplained_holes;
+    assert_eq!(list_bounds(&holes), [(80, 100)]);
 }
 
 #[test]
