@@ -101,6 +101,19 @@ def test_availability_lists_a_window_between_two_files_with_gaps(archive, rate, 
     assert [line.split()[-2:] for line in lines] == [[str(start), str(end)]] * has_span
 
 
+def test_merged_qualities_continue_each_other_at_the_edges_of_a_window(archive):
+    codes = f"{archive.network}.STA..HHZ"
+    for version in [1, 2, 3]:
+        indices = range(100 * version, 100 * version + 100)
+        archive.store_file(
+            str(version), pack_range(codes, MIDNIGHT, 1, indices, pubversion=version)
+        )
+    window = {"start": MIDNIGHT + 199.5, "end": MIDNIGHT + 299.5}
+    for parameters, offsets in [({"merge": "quality"}, [199.5, 299.5]), ({}, [200, 299])]:
+        [_, line] = archive.query_availability(**window, **parameters).text.splitlines()
+        assert line.split()[-2:] == [str(MIDNIGHT + offset) for offset in offsets]
+
+
 def test_request_lines_select_every_sample(archive):
     records, expected = [], {}
     for count in range(100, 106):

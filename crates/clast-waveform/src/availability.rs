@@ -22,6 +22,9 @@ const MAX_NEIGHBOR_COUNT: usize = 64;
 /// The margins in seconds of the channels that need more than [`INITIAL_MARGIN`].
 type Margins = BTreeMap<Channel, f64>;
 
+/// Returns equal values for the qualities whose spans continue each other.
+type GetGroup = fn(Quality) -> Option<char>;
+
 /// Samples without a gap in one file, cut to a query's window.
 #[derive(Clone, Copy, Debug)]
 pub struct AvailableSpan {
@@ -36,22 +39,30 @@ pub struct AvailableSpan {
 }
 
 impl Waveforms {
-    /// Returns the spans that `search` selects.
+    /// Returns the spans that `search` selects. If the caller `merges_qualities`, a span of any quality
+    /// can continue another across the edge of a window.
     pub async fn find_spans(
         &self,
         search: &Search,
+        merges_qualities: bool,
     ) -> Result<BTreeMap<Channel, Vec<AvailableSpan>>, WaveformError> {
+        let get_group: GetGroup = match merges_qualities {
+            true => |_| None,
+            false => |quality| Some(quality.to_code()),
+        };
         search
             .permit
-            .run_with_memory(search.is_narrow(), || self.collect_spans(search))
+            .run_with_memory(search.is_narrow(), || self.collect_spans(search, get_group))
             .await
     }
 
     async fn collect_spans(
         &self,
         search: &Search,
+        get_group: GetGroup,
     ) -> Result<BTreeMap<Channel, Vec<AvailableSpan>>, WaveformError> {
-        let (mut channels, mut margins) = self.find_channels_with_margins(search).await?;
+        let (mut channels, mut margins) =
+            self.find_channels_with_margins(search, get_group).await?;
         let mut available = self.load_spans(search, &mut channels, &margins).await?;
         let mut has_wider_margin = false;
         for (channel, spans) in &available {
@@ -71,7 +82,7 @@ impl Waveforms {
         let mut span_count = 0;
         for (channel, spans) in &mut available {
             let found = &channels[channel];
-            extend_to_window_edges(spans, &found.windows);
+            extend_to_window_edges(spans, &found.windows, get_group);
             let clipped = spans.iter().flat_map(|&entry| {
                 (found.clip_span(entry.span)).map(move |span| AvailableSpan { span, ..entry })
             });
@@ -87,6 +98,7 @@ impl Waveforms {
     async fn find_channels_with_margins(
         &self,
         search: &Search,
+        get_group: GetGroup,
     ) -> Result<(BTreeMap<Channel, ChannelMatch>, Margins), WaveformError> {
         let mut windows = search.selectors.iter().map(|selector| selector.window);
         let mut search_margin =
@@ -105,7 +117,7 @@ impl Waveforms {
             }
         };
         let margins = channels.iter().filter_map(|(channel, found)| {
-            let margin = compute_gap_margin(found);
+            let margin = compute_gap_margin(found, get_group);
             (margin > INITIAL_MARGIN).then(|| (channel.clone(), margin))
         });
         let margins = margins.collect();
@@ -180,11 +192,11 @@ fn get_margin(margins: &Margins, channel: &Channel) -> f64 {
     margins.get(channel).copied().unwrap_or(INITIAL_MARGIN)
 }
 
-/// Returns the longest time between two files of one quality code that has a whole window of `found`,
+/// Returns the longest time between two files of one group that has a whole window of `found`,
 /// and that may be a sample period.
-fn compute_gap_margin(found: &ChannelMatch) -> f64 {
+fn compute_gap_margin(found: &ChannelMatch, get_group: GetGroup) -> f64 {
     let mut sources = Vec::from_iter(&found.sources);
-    sources.sort_by_key(|source| (source.quality.to_code(), source.extent));
+    sources.sort_by_key(|source| (get_group(source.quality), source.extent));
     let get_max_gap = |source: &Source| match source.sample_rate {
         Some(sample_rate) => {
             let interval = source.extent;
@@ -197,7 +209,8 @@ fn compute_gap_margin(found: &ChannelMatch) -> f64 {
         None => MAX_MARGIN_SECONDS,
     };
     let mut margin = 0.0_f64;
-    for sources in sources.chunk_by(|left, right| left.quality.to_code() == right.quality.to_code())
+    for sources in
+        sources.chunk_by(|left, right| get_group(left.quality) == get_group(right.quality))
     {
         let mut previous = sources[0];
         for &source in &sources[1..] {
@@ -239,10 +252,14 @@ fn compute_edge_margin(spans: &[AvailableSpan], windows: &[Interval]) -> f64 {
 
 /// Where one of `spans` continues another across an edge of `windows`, extends it to that edge, as if
 /// one file had both.
-fn extend_to_window_edges(spans: &mut Vec<AvailableSpan>, windows: &[Interval]) {
+fn extend_to_window_edges(
+    spans: &mut Vec<AvailableSpan>,
+    windows: &[Interval],
+    get_group: GetGroup,
+) {
     let sort_spans = |get_time: fn(Interval) -> Time| {
         let mut sorted = spans.clone();
-        sorted.sort_by_key(|found| (found.quality.to_code(), get_time(found.span.interval)));
+        sorted.sort_by_key(|found| (get_group(found.quality), get_time(found.span.interval)));
         (sorted, get_time)
     };
     let (by_start, by_end) = (
@@ -251,16 +268,16 @@ fn extend_to_window_edges(spans: &mut Vec<AvailableSpan>, windows: &[Interval]) 
     );
     let mut bridges = Vec::new();
     for found in spans.iter_mut() {
-        let (original, code) = (*found, found.quality.to_code());
+        let (original, code) = (*found, get_group(found.quality));
         let list_neighbors = |(sorted, get_time): &(Vec<AvailableSpan>, fn(Interval) -> Time),
                               min_time| {
             let index = sorted.partition_point(|other| {
-                (other.quality.to_code(), get_time(other.span.interval)) < (code, min_time)
+                (get_group(other.quality), get_time(other.span.interval)) < (code, min_time)
             });
             let neighbors = sorted[index..].iter().take(MAX_NEIGHBOR_COUNT);
             // An answer may omit restricted buckets.
             let neighbors = neighbors.filter(|other| {
-                other.quality.to_code() == code && (other.is_open || !original.is_open)
+                get_group(other.quality) == code && (other.is_open || !original.is_open)
             });
             Vec::from_iter(neighbors.map(|other| other.span))
         };

@@ -135,7 +135,10 @@ pub(super) async fn list_availability(
     is_extent: bool,
 ) -> Result<Option<HttpResponse>, FdsnError> {
     let options = Options::parse(query, is_extent)?;
-    let mut channels = gateway.waveforms().find_spans(search).await?;
+    let mut channels = gateway
+        .waveforms()
+        .find_spans(search, !options.layout.has_quality)
+        .await?;
     let permit = search.permit.clone();
     let build_response = move || {
         let mut rows = Vec::from_iter(
