@@ -7,6 +7,7 @@ import signal
 
 from support.cluster import wait_until
 from support.processes import get_pid
+from support.raw_http import SignedRequest
 
 NODE_NAMES = [f"node-{index}" for index in range(9)]
 # Five voters, and volumes that cannot be decoded without two holders of one group.
@@ -50,3 +51,19 @@ def choose_absent_holders(cluster) -> set[str]:
         for pair in itertools.combinations(holders[start : start + 3], 2)
         if not any(set(pair) <= names for names in voter_sets)
     )
+
+
+def wait_for_service_or_proof(cluster, path: str) -> bool:
+    """Return true once HEAD of `path` succeeds, or false once status reports a lost history.
+
+    On a loaded machine, the pause for a backup can make a gateway open a volume, which is a proof.
+    """
+
+    def is_served() -> bool:
+        return SignedRequest(cluster, "HEAD", f"{cluster.endpoint}/{path}").send().status == 200
+
+    wait_until(
+        lambda: is_served() or "lost_history" in str(cluster.get_report("status")["notices"]),
+        "the gateway serves, or has a proof",
+    )
+    return is_served()

@@ -142,9 +142,10 @@ impl HistoryChecker {
         let mut volumes = BTreeSet::new();
         for volume in absent.undecodable_volumes {
             let tail = survey.get_tail(&view, volume);
-            if self.history.is_volume_suspected(volume.id)
-                || (may_precede_cold_start(cluster, &tail).await
-                    && tail.may_have_copy(cluster).await)
+            // The audit of a suspected tail is not repeated. A voter may only have missed a request.
+            if may_precede_cold_start(cluster, &tail).await
+                && (self.history.is_volume_suspected(volume.id)
+                    || tail.may_have_copy(cluster).await)
             {
                 volumes.insert(volume.id);
             }
