@@ -22,6 +22,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 const RENEWAL_TIMEOUT: Duration = RENEWAL_INTERVAL.saturating_mul(2);
 /// The number of the observer's renewals after which an unchanged lease is expired.
 const EXPIRY_RENEWAL_COUNT: u64 = 5;
+const ROLLBACK_CAUSE: &str = "a rollback of the metadata";
 
 /// Renews this gateway's lease, and expires those of others.
 pub(crate) struct LeaseKeeper {
@@ -52,7 +53,7 @@ impl LeaseKeeper {
                 return self.request_restart("a recovery");
             }
             if self.cluster.watcher.has_rolled_back() {
-                return self.request_restart("a rollback of the metadata");
+                return self.request_restart(ROLLBACK_CAUSE);
             }
             let session = self.cluster.session;
             let condition = observer.observe_condition(
@@ -66,9 +67,17 @@ impl LeaseKeeper {
                 }
                 Ok(()) => expire_overdue_leases(&self.cluster, &mut tracker).await,
                 Err(MetadataError::Rejected(Rejection::SessionSuperseded)) => {
-                    tracing::error!("stopping: another process has registered with this bundle");
-                    self.tasks.cancel_tasks();
-                    return;
+                    // Metadata from before this process registered rejects its session too.
+                    match has_later_session(&self.cluster).await {
+                        Ok(true) => {
+                            tracing::error!(
+                                "stopping: another process has registered with this bundle"
+                            );
+                            return self.tasks.cancel_tasks();
+                        }
+                        Ok(false) => return self.request_restart(ROLLBACK_CAUSE),
+                        Err(error) => tracing::warn!(%error, "cannot read the gateway's session"),
+                    }
                 }
                 Err(MetadataError::Rejected(Rejection::SessionEnded)) => {
                     return self.request_restart("a recovery");
@@ -83,6 +92,13 @@ impl LeaseKeeper {
         self.needs_restart.store(true, Ordering::Release);
         self.tasks.cancel_tasks();
     }
+}
+
+/// Returns whether a process has registered with this gateway's name after this one.
+async fn has_later_session(cluster: &ClusterHandle) -> Result<bool, MetadataError> {
+    let view = cluster.refresh_view().await?;
+    let record = view.get_gateway(cluster.session.gateway);
+    Ok(record.is_some_and(|record| record.session.number > cluster.session.number))
 }
 
 fn is_removed(cluster: &ClusterHandle) -> bool {
