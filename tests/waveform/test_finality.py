@@ -6,8 +6,9 @@ import pytest
 from botocore.exceptions import ClientError
 from obspy import UTCDateTime
 
-from support.clocks import restart_with_clock_offset
+from support.clocks import build_clock_library, restart_with_clock_offset
 from support.cluster import wait_until
+from support.processes import get_pid
 from support.raw_http import SignedRequest, hash_sha256
 from support.s3 import NO_RETRIES
 from support.waveforms import Archive, generate_samples
@@ -84,6 +85,35 @@ def test_query_through_a_fast_gateway_postdates_no_later_change(start_small_clus
         assert (response.status_code, "synchronize" in response.text) == (503, True)
         archive.store_file("key", [record])
         assert archive.fetch_records(asof=UTCDateTime()) == record
+
+
+def test_fast_clock_of_a_gateway_and_a_leader_postdates_no_later_change(
+    start_small_cluster, tmp_path
+):
+    library = build_clock_library(600, tmp_path, is_switched=True)
+    with start_small_cluster("--catalog-shards=3", node_count=9, LD_PRELOAD=library) as cluster:
+        cluster.wait_for_latest_format()
+        archive = Archive(cluster, "XX", "archive")
+
+        def list_leaders() -> list[str | None]:
+            return [group["leader"] for group in cluster.get_report("status")["raft_groups"]]
+
+        wait_until(lambda: len(set(list_leaders()) - {None}) > 1, "the groups have two leaders")
+        cluster_leader, *shard_leaders = list_leaders()
+        fast_names = {"gateway-1", *shard_leaders} - {cluster_leader, None}
+        switches = [tmp_path / str(get_pid(cluster, name)) for name in fast_names]
+        past_time = UTCDateTime()
+        for path in switches:
+            path.touch()
+        assert archive.query_records(asof=past_time + 590).status_code == 503
+        assert archive.fetch_records(asof=past_time) == b""
+        for path in switches:
+            path.unlink()
+
+        records = [archive.pack_records(200 * i, generate_samples(100))[0] for i in range(12)]
+        for index, record in enumerate(records):
+            archive.store_file(f"key-{index}", [record])
+        assert archive.fetch_records(asof=UTCDateTime()) == b"".join(records)
 
 
 def test_postdated_change_is_acknowledged_only_at_its_time(start_small_cluster, tmp_path):

@@ -20,46 +20,47 @@ const FINAL_TIME_LAG_MILLISECONDS: u64 = 500;
 impl<T: Transport> MetadataClient<T> {
     /// Returns whether `time` is final in every group, or their format has no final times yet.
     pub async fn is_time_final(&self, time: Timestamp) -> Result<bool> {
-        Ok(self.list_open_groups(time).await?.is_empty())
+        let groups = self.list_group_times().await?;
+        Ok((groups.iter()).all(|(_, times)| times.final_time >= Some(time)))
     }
 
     /// Makes `time` final in every group, with the later times that have certainly passed.
     pub async fn finalize_time(&self, time: Timestamp) -> Result<()> {
-        let raise_time = |(shard, leader_time): (Option<u32>, Timestamp)| async move {
-            // All later changes would get a time in the future.
-            check_clock_skew(time, leader_time, MAX_FINAL_TIME_LEAD)?;
-            let now = Timestamp::now().min(leader_time);
-            let time = time.max(Timestamp(now.0.saturating_sub(FINAL_TIME_LAG_MILLISECONDS)));
+        // All later changes would get a time in the future, so no group is changed before every
+        // leader agrees. This gateway and some leaders may share a wrong clock.
+        let mut groups = self.list_group_times().await?;
+        let leader_times = groups.iter().map(|(_, times)| times.leader_time);
+        let now = leader_times.fold(Timestamp::now(), Timestamp::min);
+        groups.retain(|(_, times)| times.final_time < Some(time));
+        for (_, times) in &groups {
+            check_clock_skew(time, times.leader_time, MAX_FINAL_TIME_LEAD)?;
+        }
+        let time = time.max(Timestamp(now.0.saturating_sub(FINAL_TIME_LAG_MILLISECONDS)));
+        let raise_time = |(shard, _)| async move {
             match shard {
                 Some(shard) => self.propose_to_shard(shard, RaiseFinalTime { time }).await,
                 None => self.propose_to_cluster(RaiseFinalTime { time }).await,
             }
         };
-        let groups = self.list_open_groups(time).await?;
         try_join_all(groups.into_iter().map(raise_time))
             .await
             .map(drop)
     }
 
-    /// Returns the shards, and `None` for `cluster`, in which `time` is not final, with the times of
-    /// their leaders.
-    async fn list_open_groups(&self, time: Timestamp) -> Result<Vec<(Option<u32>, Timestamp)>> {
+    /// Returns the times of each shard, and of `cluster` as `None`, if their format has final times.
+    async fn list_group_times(&self) -> Result<Vec<(Option<u32>, GroupTimes)>> {
         if self.transport.get_active_format() < FormatVersion::V17 {
             return Ok(Vec::new());
         }
         let query_group = |shard| async move {
-            let GroupTimes {
-                final_time,
-                leader_time,
-            } = match shard {
+            let times = match shard {
                 Some(shard) => self.query_shard(shard, GetGroupTimes {}).await?,
                 None => self.query_cluster(GetGroupTimes {}).await?,
             };
-            Result::<_>::Ok((final_time < Some(time)).then_some((shard, leader_time)))
+            Ok((shard, times))
         };
         let shards = (0..self.transport.get_catalog_shard_count()).map(Some);
-        let groups = try_join_all(shards.chain([None]).map(query_group)).await?;
-        Ok(groups.into_iter().flatten().collect())
+        try_join_all(shards.chain([None]).map(query_group)).await
     }
 
     /// Fails if the shard of the key `name` could take a supersession at `time` for an old one, which
