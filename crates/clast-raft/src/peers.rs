@@ -19,6 +19,9 @@ use crate::protocol::{Inspect, NodeReport, Refusal, ReplicaReport};
 use crate::types::{Member, Members, ReplicaId};
 
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Makes a leader's polls longer than an Ethernet frame. If its link drops such packets, no client can
+/// reach it, and a poll then holds up the short heartbeats that would keep it in the lead.
+const POLL_PADDING_LENGTH: usize = 1500;
 /// Bounds the contacts of a process that outlives many nodes.
 const CONTACT_LIFETIME: Duration = Duration::from_hours(24);
 
@@ -162,7 +165,10 @@ impl Peers {
         group: GroupId,
         members: &Members,
     ) -> BTreeMap<ReplicaId, ReplicaReport> {
-        let request = &self.build_inspection(group, &[]);
+        let request = &Inspect {
+            padding: " ".repeat(POLL_PADDING_LENGTH),
+            ..self.build_inspection(group, &[])
+        };
         let calls = members.iter().map(|(&id, member)| async move {
             let report = self.call_member(member, request, INSPECT_TIMEOUT).await;
             let report = report.ok()?.replica?;
@@ -188,6 +194,7 @@ impl Peers {
             names: names.to_vec(),
             fences: self.fences.list_tickets(),
             is_cluster_leader: false,
+            padding: String::new(),
         }
     }
 

@@ -108,6 +108,9 @@ pub(crate) struct Inspect {
     /// Nodes whose current addresses the caller needs.
     pub names: Vec<String>,
     pub fences: Vec<FenceTicket>,
+    /// Ignored by the receiver.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub padding: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

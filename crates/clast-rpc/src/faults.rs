@@ -39,6 +39,8 @@ struct LinkRule {
     is_blocked: bool,
     /// Limits the throughput of each connection.
     bytes_per_second: Option<u32>,
+    /// Every transmission of a longer frame is lost, as on a path with too small an MTU.
+    max_frame_length: Option<usize>,
 }
 
 /// A frame reader that applies the rules for its peer.
@@ -103,6 +105,9 @@ impl FaultyReader {
             if let Some(rate) = rule.bytes_per_second {
                 let idle_time = self.held.back().map_or(start_time, |(time, _)| *time);
                 start_time = start_time.max(idle_time) + Duration::from_secs(length as u64) / rate;
+            }
+            if rule.max_frame_length.is_some_and(|limit| length > limit) {
+                delay += DEAD_PEER_TIMEOUT;
             }
             delay += Duration::from_millis(rule.delay_ms);
             let mut backoff = RETRANSMISSION_TIMEOUT;

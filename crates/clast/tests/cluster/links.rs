@@ -53,6 +53,26 @@ async fn a_gateway_that_cannot_reach_the_leaders_uses_their_followers() {
 }
 
 #[tokio::test]
+async fn a_leader_whose_long_frames_are_lost_is_replaced() {
+    let cluster = TestCluster::start_small(crate::PROGRAM, &["--catalog-shards=1", "--nodes=9"]);
+    let find_leader = async || {
+        let client = cluster.create_client(0);
+        let status: StatusReport = client.get_report("status", &[]).await.ok()?;
+        status.raft_groups[0].leader.clone()
+    };
+    let leader = find_leader().await.expect("`cluster` has no leader");
+    for node in cluster.load_cluster_file().nodes {
+        let rules = json!([{"senders": [leader], "max_frame_length": 1500}]);
+        cluster.set_fault(&node.name, "network", rules);
+    }
+    let replacement = wait_until("another node leads `cluster`", async || {
+        find_leader().await.is_some_and(|name| name != leader)
+    });
+    let result = tokio::time::timeout(std::time::Duration::from_secs(40), replacement).await;
+    assert!(result.is_ok(), "{leader} still leads");
+}
+
+#[tokio::test]
 async fn a_download_over_slow_links_outlasts_the_fetch_timeout() {
     /// Of all downloads together. Each holder of a unit row sends a quarter at [`BYTES_PER_SECOND`], which takes 13 s.
     const SIZE: usize = 26 << 20;
