@@ -84,6 +84,8 @@ pub struct KeyState {
     required_since: Duration,
     /// Whether its first write began before a recovery accepted a loss.
     predates_accepted_loss: bool,
+    /// Whether no write has been acknowledged since that loss. An absent key accepts other bytes.
+    may_be_rewritten: bool,
     written_seeds: Vec<u64>,
     /// Those of `written_seeds` that agree with every response.
     candidate_seeds: Vec<u64>,
@@ -112,6 +114,7 @@ impl Checker {
                     visible_since: None,
                     required_since: Duration::ZERO,
                     predates_accepted_loss: false,
+                    may_be_rewritten: false,
                     written_seeds: content_seeds.clone(),
                     candidate_seeds: content_seeds.clone(),
                 };
@@ -124,6 +127,12 @@ impl Checker {
             }
             Event::WriteAcknowledged { key, content_seed } => {
                 self.last_write_start = self.last_write_start.max(period.start);
+                let state = self.get_key(key)?;
+                if std::mem::take(&mut state.may_be_rewritten)
+                    && period.start < state.required_since
+                {
+                    state.candidate_seeds.clone_from(&state.written_seeds);
+                }
                 self.observe_key(key, period.end, |seed| seed == *content_seed)?;
                 "acknowledged writes"
             }
@@ -174,6 +183,7 @@ impl Checker {
     pub fn allow_absences(&mut self) {
         for state in self.keys.values_mut() {
             (state.required_since, state.predates_accepted_loss) = (Duration::MAX, true);
+            state.may_be_rewritten = true;
         }
     }
 
@@ -322,6 +332,38 @@ mod tests {
             prefix: String::new(),
             entries: sizes.iter().map(|&size| ("a".into(), size)).collect(),
         }
+    }
+
+    #[test]
+    fn key_may_get_other_bytes_once_after_an_accepted_loss() {
+        let mut checker = Checker::default();
+        let start = Event::WriteStart {
+            key: "a".into(),
+            length: 100,
+            content_seeds: vec![1, 2],
+        };
+        let check_event = |checker: &mut Checker, second: u64, event: Event| {
+            let period = Duration::from_secs(second)..Duration::from_secs(second + 1);
+            Some(checker.check_event(period, &event).err()?.kind)
+        };
+        assert_eq!(check_event(&mut checker, 0, start), None);
+        assert_eq!(
+            check_event(&mut checker, 2, create_acknowledgement(1)),
+            None
+        );
+        checker.allow_absences();
+        assert_eq!(
+            check_event(&mut checker, 4, create_acknowledgement(2)),
+            None
+        );
+        assert_eq!(
+            check_event(&mut checker, 6, create_read(2, 100, None)),
+            None
+        );
+        assert_eq!(
+            check_event(&mut checker, 8, create_acknowledgement(1)),
+            Some(ChangedFile)
+        );
     }
 
     #[test]
