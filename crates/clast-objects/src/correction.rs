@@ -131,6 +131,10 @@ impl Objects {
         let mut state = self.load_state(name).await?;
         for _ in 0..MAX_ATTEMPT_COUNT {
             state = self.publish_state(state).await?;
+            if action.get_exclusion().is_some() {
+                // A reservation that outlasts an outage would take effect for `asof` at its start.
+                (self.writer.wait_for_volume().await).map_err(ObjectError::from)?;
+            }
             let is_reserved;
             (state, is_reserved) = self
                 .reserve_correction(state, &action, access_key, Timestamp::now())

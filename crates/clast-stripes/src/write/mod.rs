@@ -155,6 +155,11 @@ impl Writer {
         self.archive_pool.check_ready()
     }
 
+    /// Waits for an open volume as a write does, and fails in an outage of writes.
+    pub async fn wait_for_volume(&self) -> Result<(), WriteError> {
+        self.archive_pool.wait_for_volume().await
+    }
+
     /// Returns the nominal depth of new stripes.
     ///
     /// The last stripe of a body, which may be twice as deep, must fit in the memory budget, in an

@@ -207,30 +207,7 @@ impl VolumePool {
         kind: ChunkKind,
         data: &StripeData,
     ) -> Result<CommitReceiver, WriteError> {
-        loop {
-            let open_attempted = self.open_attempted.notified();
-            if let Some(receiver) = self.try_submit_stripe(kind, data)? {
-                return Ok(receiver);
-            }
-            open_attempted.await;
-        }
-    }
-
-    fn try_submit_stripe(
-        &self,
-        kind: ChunkKind,
-        data: &StripeData,
-    ) -> Result<Option<CommitReceiver>, WriteError> {
-        self.check_history()?;
-        let mut state = self.lock_state();
-        if state.volumes.is_empty() {
-            if state.is_unavailable {
-                return Err(state.describe_outage());
-            }
-            state.has_waiting_stripe = true;
-            self.volume_needed.notify_one();
-            return Ok(None);
-        }
+        let mut state = self.lock_open_state().await?;
         let index = if state.active_count > 1 {
             let ids = Vec::from_iter(state.volumes.iter().map(|handle| handle.volume.id));
             (self.selector.lock()).select_volume(&ids, data.file_id, data.geometry().length())
@@ -241,7 +218,32 @@ impl VolumePool {
         state.submission_time = Some(Instant::now());
         state.submitted_bytes += data.geometry().length();
         self.remove_closed_volumes(&mut state);
-        Ok(Some(receiver))
+        Ok(receiver)
+    }
+
+    /// Waits until a volume is open, and fails in an outage.
+    pub(super) async fn wait_for_volume(&self) -> Result<(), WriteError> {
+        self.lock_open_state().await.map(drop)
+    }
+
+    /// Locks the state once it has an open volume.
+    async fn lock_open_state(&self) -> Result<MutexGuard<'_, PoolState>, WriteError> {
+        loop {
+            let open_attempted = self.open_attempted.notified();
+            self.check_history()?;
+            {
+                let mut state = self.lock_state();
+                if !state.volumes.is_empty() {
+                    return Ok(state);
+                }
+                if state.is_unavailable {
+                    return Err(state.describe_outage());
+                }
+                state.has_waiting_stripe = true;
+            }
+            self.volume_needed.notify_one();
+            open_attempted.await;
+        }
     }
 
     /// Locks the state, in which every volume then accepts stripes.
