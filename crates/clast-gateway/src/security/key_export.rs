@@ -3,7 +3,7 @@
 //! An export cannot show what was revoked after it. So an import never makes a key usable: it adds
 //! keys as suspended, and an administrator resumes them.
 
-use clast_metadata::{AccessKey, ClusterView, KeyUpdate, MetadataError};
+use clast_metadata::{AccessKey, ClusterView, KeyUpdate, MetadataError, Rejection};
 use clast_planner::Timestamp;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,7 @@ pub enum ImportOutcome {
     Suspended,
     /// The export or the cluster had revoked the key, and it is revoked.
     Revoked,
-    /// The key is in use, and the export has no later change.
+    /// The key is in use, and has every change of the export.
     Unchanged,
     /// The key is in use and was kept, although the export has later settings.
     Differs,
@@ -106,7 +106,8 @@ impl KeyStore<'_> {
         Ok(reports)
     }
 
-    /// Stores `exported` if its ID is absent, or suspended in an earlier revision. Returns the entry.
+    /// Stores `exported` if its ID is absent, or has an earlier revision that is suspended or can only
+    /// be restricted. Returns the entry.
     async fn merge_key(
         &self,
         view: &ClusterView,
@@ -128,6 +129,23 @@ impl KeyStore<'_> {
                 };
                 self.metadata.update_access_keys(vec![update]).await?;
                 Ok(key)
+            }
+            // A recovery creates the key of `admin_key_file` again, without the expiry of a rotation.
+            Some(stored)
+                if stored.is_permanent_administrator()
+                    && stored.max_rate.is_none()
+                    && stored.revision < exported.revision
+                    && !exported.revoked =>
+            {
+                let update = KeyUpdate {
+                    expected_revision: Some(stored.revision),
+                    key: exported.clone(),
+                };
+                match self.metadata.update_access_keys(vec![update]).await {
+                    // No other administrator key may be in use yet.
+                    Err(MetadataError::Rejected(Rejection::Conflict)) => Ok(stored.clone()),
+                    result => result.map(|()| exported.clone()),
+                }
             }
             Some(stored) => Ok(stored.clone()),
         }
