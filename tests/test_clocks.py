@@ -2,10 +2,12 @@
 
 import time
 
-from support.clocks import restart_with_clock_offset
+import requests
+
+from support.clocks import build_clock_library, restart_with_clock_offset
 from support.cluster import start_cluster, wait_until
 from support.disk_faults import inject_fault, install_shim
-from support.processes import read_log
+from support.processes import get_pid, read_log
 from support.s3 import generate_bytes
 
 # Each is assigned to one of the two gateways.
@@ -32,6 +34,36 @@ def test_gateway_with_a_slow_clock_blocks_no_repair(start_small_cluster, tmp_pat
 
         wait_until(has_repair_ended, "the volumes are repaired or stuck")
         assert statuses[-1]["stuck_volumes"] == []
+
+
+def test_gateway_that_refuses_signatures_for_its_clock_is_not_healthy(
+    start_small_cluster, tmp_path
+):
+    library = build_clock_library(1200, tmp_path, is_switched=True)
+    with start_small_cluster("--catalog-shards=1", node_count=9, LD_PRELOAD=library) as cluster:
+        cluster.wait_for_latest_format()
+        endpoints = [gateway["admin_endpoint"] for gateway in cluster.description["gateways"]]
+
+        def wait_for_statuses(*expected: int) -> None:
+            def have_statuses() -> bool:
+                return all(
+                    requests.get(endpoint + path, timeout=30).status_code == status
+                    for endpoint, status in zip(endpoints, expected, strict=True)
+                    for path in ["/health", "/health/read"]
+                )
+
+            wait_until(have_statuses, f"the health checks answer {expected}")
+
+        switches = [tmp_path / str(get_pid(cluster, f"gateway-{index}")) for index in range(2)]
+        switches[1].touch()
+        wait_for_statuses(200, 503)
+        assert (
+            "last_gateway"
+            in cluster.run_command("cluster", "ok-to-stop", "gateway-0", "--json").stdout
+        )
+        # The nodes may be the ones that are wrong.
+        switches[0].touch()
+        wait_for_statuses(200, 200)
 
 
 def test_fast_clock_of_the_only_gateway_expires_no_upload_early(clast_binary, tmp_path):

@@ -2,7 +2,7 @@
 //!
 //! Each module returns its background tasks as [`clast_runtime::worker::Worker`]s.
 
-mod clock;
+pub mod clock;
 pub mod health;
 pub mod integrity;
 pub mod membership;

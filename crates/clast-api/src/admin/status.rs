@@ -10,18 +10,22 @@ use super::response::{create_response, create_text_response, encode_report};
 
 /// Answers 200 when a write would succeed, and otherwise 503 with the reason.
 pub(crate) async fn check_health(gateway: &Gateway) -> HttpResponse {
-    create_health_response(gateway.objects().check_ready().await)
+    create_health_response(gateway, gateway.objects().check_ready()).await
 }
 
 /// Answers 200 while the gateway can serve reads, and otherwise 503 with the reason.
 pub(crate) async fn check_read_health(gateway: &Gateway) -> HttpResponse {
-    create_health_response(gateway.status().check_read_readiness().await)
+    create_health_response(gateway, gateway.status().check_read_readiness()).await
 }
 
-fn create_health_response(result: Result<(), impl std::fmt::Display>) -> HttpResponse {
-    match result {
-        Ok(()) => create_text_response(StatusCode::OK, "ok"),
-        Err(error) => create_text_response(StatusCode::SERVICE_UNAVAILABLE, error),
+async fn create_health_response(
+    gateway: &Gateway,
+    check: impl Future<Output = Result<(), impl std::fmt::Display>>,
+) -> HttpResponse {
+    match tokio::join!(check, gateway.status().check_clock()) {
+        (Ok(()), Ok(())) => create_text_response(StatusCode::OK, "ok"),
+        (Err(error), _) => create_text_response(StatusCode::SERVICE_UNAVAILABLE, error),
+        (_, Err(error)) => create_text_response(StatusCode::SERVICE_UNAVAILABLE, error),
     }
 }
 

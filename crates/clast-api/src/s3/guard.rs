@@ -21,7 +21,7 @@ const MAX_PRESIGNED_EXPIRY_SECONDS: u64 = 604_800;
 pub(super) const SIGNATURE_V2_PARAMETERS: [&str; 3] = ["AWSAccessKeyId", "Expires", "Signature"];
 /// The parameters that hold the signature of a SigV2 and of a SigV4 URL.
 pub(crate) const SIGNATURE_PARAMETERS: [&str; 2] = ["Signature", "X-Amz-Signature"];
-const MAX_CLOCK_SKEW_SECONDS: u64 = 900;
+const MAX_CLOCK_SKEW_SECONDS: u64 = clast_maintenance::clock::MAX_SIGNATURE_SKEW.as_secs();
 
 /// Adds the headers that the query string carries to `request`, and checks the result.
 pub(crate) fn prepare_request(request: &mut HttpRequest, domains: &Domains) -> S3Result<()> {

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use clast_maintenance::clock::{MAX_SIGNATURE_SKEW, find_skewed_gateways};
 use clast_protocol::Probe;
 use clast_raft::GroupId;
 use clast_rpc::Payload;
@@ -30,6 +31,12 @@ pub enum ReadinessError {
     /// The history of the metadata is lost, or is not checked yet.
     #[error("the metadata is older than the slot files, or has not been compared with them yet")]
     UnconfirmedHistory,
+    /// Signed requests would be refused, and another gateway would accept them.
+    #[error(
+        "this gateway's clock differs from those of the nodes by more than {} s",
+        MAX_SIGNATURE_SKEW.as_secs()
+    )]
+    SkewedClock,
     /// No chunk can be decoded.
     #[error("{up_count} nodes are up, but a read needs {required_count}")]
     TooFewNodes {
@@ -44,6 +51,15 @@ pub enum ReadinessError {
 }
 
 impl StatusReporter {
+    /// Fails if this gateway's clock makes it refuse signatures that another gateway accepts.
+    pub async fn check_clock(&self) -> Result<(), ReadinessError> {
+        let skewed_gateways = find_skewed_gateways(&self.cluster).await;
+        match skewed_gateways.contains(&self.cluster.session.gateway) {
+            true => Err(ReadinessError::SkewedClock),
+            false => Ok(()),
+        }
+    }
+
     /// Succeeds while this gateway can serve reads, if only of the files that it has looked up before.
     pub async fn check_read_readiness(&self) -> Result<(), ReadinessError> {
         let (cluster, deadline) = (&*self.cluster, Instant::now() + CHECK_TIMEOUT);

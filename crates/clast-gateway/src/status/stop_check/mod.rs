@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use clast_common::task::run_blocking;
+use clast_maintenance::clock::find_skewed_gateways;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{Membership, Node, Topology};
 use clast_protocol::{DISK_PROBE_TIMEOUT, Probe, ProbeDisks};
@@ -265,9 +266,11 @@ async fn has_other_gateway(
     view: &ClusterView,
     names: &BTreeSet<String>,
 ) -> bool {
+    let skewed_gateways = find_skewed_gateways(cluster).await;
     let others = Vec::from_iter(
         view.gateways()
-            .filter(|record| !names.contains(&record.name) && !record.is_stopping),
+            .filter(|record| !names.contains(&record.name) && !record.is_stopping)
+            .filter(|record| !skewed_gateways.contains(&record.session.gateway)),
     );
     if others
         .iter()
