@@ -6,4 +6,4 @@ An [earlier fix](stale-revision-at-acknowledgement.md) confirms the key in its s
 
 The write now looks at the view again after the confirmation, and probes again if it took over 1 s or a holder is suspect. A completion of an existing key does the same after it has closed its upload. That probe is the cost.
 
-`test_holder_that_fails_during_the_confirmation_is_not_counted` shows it. I saw it fail without the fix.
+`test_holder_that_fails_during_the_confirmation_is_not_counted` shows it. I saw it fail without the check after the confirmation; its case for the closing of an upload has only run with the fix.

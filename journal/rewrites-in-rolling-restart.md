@@ -14,9 +14,11 @@ repeated checks while a rewrite runs, and one round of probes after each rewrite
 `test_return_of_a_holder_ends_the_rewrite_of_its_stripes` shows it for both kinds of key.
 
 On an overloaded machine the script still got a 503, and it follows the documented procedure. That lets 8 holders be down at once, so slow starts overlap. Of 60 nodes a volume has 48, so with three down,
-under 1% of the volumes are complete. No number of rewrites can succeed if each takes longer than the time between two stops.
+under 1% of the volumes are complete. With each restart check delayed by 5 s, I saw a file written 11 times, and on an unoptimized build the 503.
 
-So the restarts now wait for the write. A write whose rewrite has ended without a complete copy says so in its gateway's lease, from format 18, and `ok-to-stop --require-writes` refuses to stop another node until it has finished.
-After its last attempt it waits 30 s for the holders, which covers the 2 s until the next renewal. The cost is a slower rolling restart beside large uploads. Restarts without that option do not wait.
+So the restarts now wait for the write. A write that loses a holder after a rewrite, or after a check that found none missing, says so in its gateway's lease from format 18. `ok-to-stop --require-writes` then refuses to stop a node
+until 10 s after that rewrite, which covers the publication. After its last attempt, a write also waits 30 s for its holders. A first version reported only a second rewrite within one check, and still failed, because each revision began a new one.
 
-`test_every_gateway_refuses_a_stop_until_a_repeated_rewrite_has_ended` shows the refusal. I saw it fail without the fix.
+The cost is a slower rolling restart beside uploads. Restarts without that option do not wait, and can still fail a large upload.
+
+The tests are in `tests/test_restart_backpressure.py`. I saw the second fail on that first version; the first needs a fault switch that earlier programs lack.

@@ -62,3 +62,30 @@ def test_every_gateway_refuses_a_stop_until_a_repeated_rewrite_has_ended(start_s
         assert read_object(client, "archive", "copy") == b"text"
         wait_until(lambda: not list_stop_reasons(cluster, 1, first), "a stop is safe")
         assert run_stop_check(cluster, "--wait", "--require-writes", first).returncode == 0
+
+
+def test_stop_is_refused_while_a_key_that_lost_a_holder_after_its_check_is_revised(
+    start_small_cluster,
+):
+    options = ["--gateways=1", "--catalog-shards=1", "--repair-delay=1h"]
+    with start_small_cluster(*options) as cluster, ThreadPoolExecutor() as pool:
+        cluster.get_report("cluster", "set", "--rebalance", "off")
+        client = cluster.create_client(0, NO_RETRIES)
+        arguments = {"Bucket": "archive", "Key": "key", "CopySource": "archive/source"}
+        client.create_bucket(Bucket="archive")
+        client.put_object(Bucket="archive", Key="source", Body=b"text")
+        client.copy_object(**arguments)
+        cluster.set_gateway_faults(["pause_confirmation"], [0])
+        [volume_id] = cluster.get_report("stat", "s3://archive/key")["volumes"]
+        holder = list_followers(cluster, cluster.get_report("volume", "show", str(volume_id)))[0]
+        try:
+            write = pool.submit(client.copy_object, **arguments)
+            wait_until(lambda: count_events(cluster, "pause_confirmation") > 0, "it is checked")
+            stop_process(cluster, holder, signal.SIGTERM)
+            wait_until(lambda: cluster.get_report("status")["nodes_down"] == 1, "it is down")
+            cluster.set_gateway_faults(["pause_relocation"], [0])
+            wait_until(lambda: count_events(cluster, "pause_relocation") > 0, "it is rewritten")
+            assert "gateway-0" in list_stop_reasons(cluster, 0, holder)
+        finally:
+            cluster.set_gateway_faults([], [0])
+        write.result(RESULT_TIMEOUT_SECONDS)

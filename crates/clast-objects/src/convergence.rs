@@ -8,7 +8,6 @@
 //! while a write repeats its rewrite.
 
 use std::collections::{BTreeSet, HashSet};
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use clast_common::retry::Backoff;
@@ -25,22 +24,6 @@ const MAX_CHECK_DELAY: Duration = Duration::from_millis(500);
 /// After its last rewrite, a write waits this long for the restarts that have already begun.
 const HOLDER_RETURN_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Is counted as one repeated rewrite until its drop.
-struct RepeatedRewriteGuard<'count>(&'count AtomicUsize);
-
-impl<'count> RepeatedRewriteGuard<'count> {
-    fn new(count: &'count AtomicUsize) -> Self {
-        count.fetch_add(1, Ordering::Relaxed);
-        Self(count)
-    }
-}
-
-impl Drop for RepeatedRewriteGuard<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::Relaxed);
-    }
-}
-
 /// The copies of the stripes of one manifest, and what the request knows about their chunks.
 pub(crate) struct StripeCopies {
     /// The initial manifest, and then the result of each rewrite.
@@ -51,6 +34,8 @@ pub(crate) struct StripeCopies {
     unverified_chunks: Vec<ChunkRef>,
     /// The addresses that the latest check found degraded.
     degraded: BTreeSet<ChunkAddress>,
+    /// Whether an earlier check of this request found the initial manifest complete.
+    was_complete: bool,
 }
 
 impl StripeCopies {
@@ -71,6 +56,7 @@ impl StripeCopies {
             confirmed_chunks: HashSet::from_iter(confirmed_chunks),
             unverified_chunks,
             degraded,
+            was_complete: matches!(evidence, Evidence::ConfirmedSince(_)),
         }
     }
 
@@ -123,12 +109,9 @@ pub(crate) struct CompleteManifest {
 }
 
 impl Objects {
-    /// Returns whether a write has stored its degraded stripes again, and still lacks a complete copy.
+    /// Returns whether a write that keeps losing holders is running, or has just finished its rewrite.
     pub fn has_repeated_rewrites(&self) -> bool {
-        self.holder_monitor
-            .repeated_rewrite_count
-            .load(Ordering::Relaxed)
-            > 0
+        self.repeated_rewrites.has_recent_rewrite()
     }
 
     /// Rewrites stripes until each has a complete copy. The content is read from `source`, which may
@@ -155,10 +138,8 @@ impl Objects {
                     check_time,
                 });
             }
-            if copies.versions.len() > 1 {
-                guard.get_or_insert_with(|| {
-                    RepeatedRewriteGuard::new(&self.holder_monitor.repeated_rewrite_count)
-                });
+            if copies.was_complete || copies.versions.len() > 1 {
+                guard.get_or_insert_with(|| self.repeated_rewrites.begin_rewrite());
             }
             // A rewrite that leaves fewer degraded chunks than any before is no failure.
             failure_count += usize::from(degraded_count >= min_degraded_count);

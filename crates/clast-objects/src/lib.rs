@@ -28,6 +28,7 @@ mod publication;
 mod reachability;
 mod redundancy;
 mod relocation;
+mod repeated_rewrites;
 mod restoration;
 mod revision;
 mod shared_copy;
@@ -102,6 +103,7 @@ pub struct Objects {
     check_limits: Arc<holders::CheckLimits>,
     holder_monitor: Arc<HolderMonitor>,
     stripe_read_permits: Arc<Semaphore>,
+    repeated_rewrites: Arc<repeated_rewrites::RepeatedRewrites>,
     /// The last recovery epoch that each shard has reported.
     recovery_epochs: Arc<[AtomicU32]>,
 }
@@ -130,6 +132,7 @@ impl Objects {
             indexer,
             manifests: Arc::new(ManifestCache::new()),
             check_limits: Arc::default(),
+            repeated_rewrites: Arc::default(),
             holder_monitor: Arc::new(holder_monitor),
             stripe_read_permits: Arc::new(Semaphore::new(relocation::MAX_CONCURRENT_READS)),
         };

@@ -3,7 +3,6 @@
 //! No retry through this gateway would get an answer, so the write stores the chunk again on other
 //! nodes. That is no evidence of damage (I11): nothing is reported, and an inspection stays unknown.
 
-use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use clast_planner::{Node, Volume};
@@ -24,8 +23,6 @@ const SILENCE_LIFETIME: Duration = Duration::from_secs(30);
 pub struct HolderMonitor {
     peer_health: PeerHealth,
     silent_holders: FailureTimes,
-    /// The writes whose rewritten stripes have lost a holder too.
-    pub(crate) repeated_rewrite_count: AtomicUsize,
 }
 
 impl HolderMonitor {
@@ -34,7 +31,6 @@ impl HolderMonitor {
         Self {
             peer_health,
             silent_holders: FailureTimes::default(),
-            repeated_rewrite_count: AtomicUsize::new(0),
         }
     }
 
