@@ -42,10 +42,15 @@ impl Objects {
 
     /// Makes one attempt to publish `state`. Returns the key's latest state, which may be pending.
     pub(crate) async fn publish_version(&self, state: KeyState) -> Result<KeyState, ObjectError> {
-        let (metadata, name) = (&self.cluster.metadata, state.manifest.get_name());
         if !state.copy_chunks.is_empty() {
             return Ok(state);
         }
+        self.publish_new_copy(state).await
+    }
+
+    /// Like [`Self::publish_version`], but also replaces the copy that `state` has, if any.
+    pub(crate) async fn publish_new_copy(&self, state: KeyState) -> Result<KeyState, ObjectError> {
+        let (metadata, name) = (&self.cluster.metadata, state.manifest.get_name());
         if state.manifest.revision > 0 {
             self.add_replacement_chunks(&state.manifest).await?;
         }
@@ -60,7 +65,7 @@ impl Objects {
         }
         #[cfg(feature = "fault-injection")]
         crate::faults::check_fault("fail_publication")?;
-        let published = metadata.publish_key(name.clone(), copy).await?;
+        let published = metadata.publish_state(&state, copy).await?;
         self.authenticate_state(&name, published)
     }
 

@@ -186,7 +186,7 @@ impl Objects {
             let check_evidence = replace(&mut evidence, Evidence::ConfirmedSince(check_time));
             evidence_version = state.get_version();
             if (state.manifest.iter_chunks()).all(|chunk| !degraded.contains(&chunk.address)) {
-                state.copy_chunks = Arc::default();
+                state = self.publish_new_copy(state).await?;
                 continue;
             }
             let name = state.manifest.get_name();
@@ -204,7 +204,7 @@ impl Objects {
                 // The holders have returned, so the key needs no revision.
                 state = self.load_state(&name).await?;
                 if is_copy_degraded {
-                    state.copy_chunks = Arc::default();
+                    state = self.publish_new_copy(state).await?;
                 }
                 continue;
             }

@@ -362,17 +362,31 @@ impl Command for ReserveChange {
 pub(crate) struct PublishKey {
     pub name: FileName,
     pub copy: StoredCopy,
+    /// If set, a recorded copy with other addresses stays. A delayed duplicate would otherwise
+    /// reinstate a degraded copy that a later write has replaced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_addresses: Option<Vec<ChunkAddress>>,
 }
 
 impl Command for PublishKey {
     type Response = KeyState;
 
     fn get_required_format(&self) -> FormatVersion {
-        self.copy.get_required_format()
+        match self.replaced_addresses {
+            Some(_) => FormatVersion::V18,
+            None => self.copy.get_required_format(),
+        }
     }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<KeyState> {
         let name = &self.name;
+        if let Some(replaced) = self.replaced_addresses {
+            let state = require_state(transaction, name)?;
+            let recorded = state.copy_chunks.iter().map(|chunk| chunk.address);
+            if !state.copy_chunks.is_empty() && !recorded.eq(replaced) {
+                return Ok(state);
+            }
+        }
         if !find_fenced(transaction, self.copy.chunks.iter_addresses())?.is_empty() {
             return require_state(transaction, name);
         }

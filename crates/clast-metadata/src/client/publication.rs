@@ -1,5 +1,6 @@
 //! Reserves and publishes the changes of keys.
 
+use clast_planner::ChunkAddress;
 use clast_rpc::FormatVersion;
 
 use super::{MetadataClient, Result, Transport};
@@ -105,8 +106,34 @@ impl<T: Transport> MetadataClient<T> {
 
     /// Makes the version of `copy` visible. Returns the key's state, which may be a later one.
     pub async fn publish_key(&self, name: FileName, copy: StoredCopy) -> Result<KeyState> {
+        self.propose_publication(name, copy, None).await
+    }
+
+    /// Like [`Self::publish_key`]. From [`FormatVersion::V18`], it keeps a recorded copy other than that of `state`.
+    pub async fn publish_state(&self, state: &KeyState, copy: StoredCopy) -> Result<KeyState> {
+        let addresses = (self.transport.get_active_format() >= FormatVersion::V18).then(|| {
+            state
+                .copy_chunks
+                .iter()
+                .map(|chunk| chunk.address)
+                .collect()
+        });
+        self.propose_publication(state.manifest.get_name(), copy, addresses)
+            .await
+    }
+
+    async fn propose_publication(
+        &self,
+        name: FileName,
+        copy: StoredCopy,
+        replaced_addresses: Option<Vec<ChunkAddress>>,
+    ) -> Result<KeyState> {
         let shard = self.compute_shard(&name.bucket, &name.key);
-        let command = PublishKey { name, copy };
+        let command = PublishKey {
+            name,
+            copy,
+            replaced_addresses,
+        };
         Ok(self.observe_state(shard, self.propose_to_shard(shard, command).await?))
     }
 

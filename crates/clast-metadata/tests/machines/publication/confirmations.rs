@@ -32,3 +32,26 @@ async fn confirmation_refuses_only_revisions_that_were_checked_earlier() {
     assert_eq!(revised.manifest, insert.manifest);
     assert_eq!(confirm_key().await, revised);
 }
+
+#[tokio::test]
+async fn delayed_publication_does_not_reinstate_a_replaced_copy() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    let publish_copy = async |state: &KeyState, offset| {
+        let copy = StoredCopy {
+            version: state.get_version(),
+            chunks: build_chunks([offset]),
+            is_shared: false,
+        };
+        client.publish_state(state, copy).await.unwrap()
+    };
+    let pending = reserve_key(client, build_write("key", [1, 2])).await;
+    let first = publish_copy(&pending, 97).await;
+    let second = publish_copy(&first, 98).await;
+    assert_eq!(second.copy_chunks, build_chunks([98]));
+    publish_copy(&second, 99).await;
+    for (state, offset) in [(&pending, 97), (&first, 98)] {
+        let latest = publish_copy(state, offset).await;
+        assert_eq!(latest.copy_chunks, build_chunks([99]));
+    }
+}
