@@ -1,6 +1,7 @@
 """`put --supersede` follows the recorded versions of a key."""
 
 import re
+from pathlib import Path
 
 import pytest
 from obspy import UTCDateTime
@@ -169,8 +170,54 @@ def test_downloaded_tree_reverts_no_version_that_is_newer_than_the_tree(archive,
     restored = directory.path.with_name(f"{directory.path.name}-restored")
     archive.get_report("get", directory.url, restored)
     latest = directory.put_version(3)
+    result = archive.run_command("put", "--supersede", restored, directory.url)
+    assert (result.returncode, archive.fetch_records()) == (1, latest)
+
+    archive.get_report("get", f"{directory.url}day#3", re.search('as "(.*?)"', result.stderr)[1])
     archive.get_report("put", "--supersede", restored, directory.url)
     assert archive.fetch_records() == latest
+
+
+def test_restored_first_content_in_a_downloaded_tree_is_not_skipped(archive, directory):
+    first = directory.put_version(1)
+    (directory.path / "day#2").write_bytes(directory.put_version(2))
+    edited = directory.put_version(3)
+    result = directory.put_file("day", first)
+    assert (result.returncode, archive.fetch_records()) == (1, edited)
+
+    Path(re.search(r'remove \["(.*?)"', result.stderr)[1]).unlink()
+    assert directory.put_version(1) == archive.fetch_records()
+
+
+def test_first_content_is_restored_beside_the_successor_of_an_undone_supersession(
+    archive, directory
+):
+    directory.put_version(1)
+    unrelated = directory.put_version(2, "day#2", "ZZZ")
+    directory.correct_keys("supersede", "day", "day#2")
+    directory.correct_keys("include", "day")
+    for seed in [1, 3, 1, 1]:
+        assert directory.put_version(seed) + unrelated == archive.fetch_records()
+
+
+@pytest.mark.parametrize("is_rolled_back", [True, False])
+def test_downloaded_untagged_version_does_not_stay_served(archive, directory, is_rolled_back):
+    """An earlier release stored three versions, and the user has included the second again."""
+    directory.put_version(1)
+    for number, previous in [(2, "day"), (3, "day#2")]:
+        archive.store_file(f"day#{number}", [record := directory.pack_record(number)])
+        (directory.path / f"day#{number}").write_bytes(record)
+        directory.correct_keys("supersede", previous, f"day#{number}")
+    directory.correct_keys("include", "day#2")
+    if is_rolled_back:
+        directory.correct_keys("supersede", "day#3", "day#2")
+    else:
+        served = archive.fetch_records()
+        result = directory.put_file("day", directory.pack_record(4))
+        assert (result.returncode, archive.fetch_records()) == (1, served)
+        archive.get_report(*re.search("`clast (.*)`", result.stderr)[1].split())
+    for seed in [4, 5]:
+        assert directory.put_version(seed) == archive.fetch_records()
 
 
 def test_downloaded_tree_completes_an_interrupted_supersession(archive, directory):

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::path::PathBuf;
 
-use anyhow::{bail, ensure};
+use anyhow::{anyhow, bail, ensure};
 use clast_client::Client;
 use clast_gateway::status::StatReport;
 use clast_metadata::CorrectionAction;
@@ -116,12 +116,18 @@ impl Versions<'_> {
     }
 
     /// Returns whether `version` is a `KEY#N` without the tag, whose link to the others the user has
-    /// undone. An earlier release may have taken an unrelated file for a version.
+    /// undone. An earlier release may have taken an unrelated file for a version. If a later version
+    /// is superseded by it, the user has returned to it, which shows that it is one.
     fn is_disputed(&self, version: &Version) -> bool {
         let key = &*version.url.key;
-        let is_linked = (self.entries.iter()).any(|other| other.get_successor() == Some(key));
+        let predecessors = (self.entries.iter()).filter(|other| other.get_successor() == Some(key));
+        let numbers = Vec::from_iter(predecessors.map(|other| self.parse_number(&other.url.key)));
+        let is_rollback_target = numbers
+            .iter()
+            .any(|&number| number > self.parse_number(key));
         self.is_untagged(version)
-            && (version.is_included() || !is_linked)
+            && (version.is_included() || numbers.is_empty())
+            && !is_rollback_target
             && !self.confirmed_keys.contains(key)
     }
 
@@ -222,13 +228,20 @@ impl Versions<'_> {
             disputed_versions.filter_map(|version| self.parse_number(&version.url.key));
         for number in Vec::from_iter(disputed_numbers.chain(self.untagged_numbers.clone())) {
             let url = self.format_url(number);
-            let command = match (self.find_version(&url.key), self.get_latest()) {
-                (Some(version), _) if self.is_disputed(version) => format!("exclude {url}"),
+            let download_advice =
+                format!("download it as {:?}", format_local_version(file, number));
+            let (command, alternative) = match (self.find_version(&url.key), self.get_latest()) {
+                (Some(version), _) if self.is_disputed(version) && !version.is_hidden() => (
+                    format!("exclude {url}"),
+                    "store it under another key first".to_owned(),
+                ),
                 (Some(_), _) => continue,
+                // A local copy declares an unrelated file, unless the key has been linked as a version.
+                (None, _) if format_local_version(file, number).exists() => continue,
                 (None, (latest_number, latest)) if latest_number < number => {
-                    format!("supersede {} {url}", latest.url)
+                    (format!("supersede {} {url}", latest.url), download_advice)
                 }
-                (None, (_, latest)) => format!("supersede {url} {}", latest.url),
+                (None, (_, latest)) => (format!("supersede {url} {}", latest.url), download_advice),
             };
             if !self.may_be_version(file, number).await? {
                 continue;
@@ -242,34 +255,29 @@ impl Versions<'_> {
             }
             bail!(
                 "{url} overlaps this file or its versions, but lacks the tag {VERSION_TAG}. If it is a \
-                 version, run `clast waveform {command}`; otherwise download it as \
-                 {:?}. Then repeat this command",
-                format_local_version(file, number)
+                 version, run `clast waveform {command}`; otherwise {alternative}. Then repeat this command"
             );
         }
         Ok(())
     }
 
-    /// Returns whether the key with `number` is served, has no local file beside `file`, follows a
-    /// version, and overlaps that version or `file`.
+    /// Returns whether the key with `number` is served, follows a version or has superseded one, and
+    /// overlaps its predecessor or `file`.
     async fn may_be_version(&self, file: &FileTransfer, number: u64) -> anyhow::Result<bool> {
-        let mut versions = self.entries.iter();
-        let Some(predecessor) =
-            versions.find(|version| self.parse_number(&version.url.key) == Some(number - 1))
-        else {
-            return Ok(false);
-        };
-        if format_local_version(file, number).exists() {
+        let url = self.format_url(number);
+        let predecessor = (self.entries.iter())
+            .find(|version| self.parse_number(&version.url.key) == Some(number - 1));
+        if predecessor.is_none() && self.find_version(&url.key).is_none() {
             return Ok(false);
         }
-        let url = self.format_url(number);
         let state = fetch_corrections(self.client, &url).await?;
         if state.withdrawn || state.excluded {
             return Ok(false);
         }
         let coverage = Coverage::from_report(&fetch_index(self.client, &url).await?)?;
         // The new version may be the replacement of a lost predecessor.
-        if let Ok(index) = fetch_index(self.client, &predecessor.url).await
+        if let Some(predecessor) = predecessor
+            && let Ok(index) = fetch_index(self.client, &predecessor.url).await
             && coverage.overlaps(&Coverage::from_report(&index)?)
         {
             return Ok(true);
@@ -401,15 +409,36 @@ pub(super) async fn plan_version(
     }
     let next_number = versions.add_unlinked_versions(file, source_keys).await?;
     // `get` saves each version under its own name, so the first one is then no update of the latest.
-    let has_local_version = versions.entries.iter().skip(1).any(|version| {
-        let number = versions.parse_number(&version.url.key);
-        number.is_some_and(|number| format_local_version(file, number).exists())
-    });
-    if has_local_version && has_same_content(&file.path, &versions.entries[0].stat).await? {
-        plan.is_stored = true;
-        plan.successor_url = versions.get_latest().1.url.clone();
-        plan.replaced_urls = versions.list_replaced_urls(&plan.successor_url.key).await?;
-        return Ok(plan);
+    let undisputed = (versions.entries.iter()).filter(|version| !versions.is_disputed(version));
+    let undisputed = BTreeMap::from_iter(
+        undisputed.filter_map(|version| Some((versions.parse_number(&version.url.key)?, version))),
+    );
+    let has_local_copy = |number| number > 1 && format_local_version(file, number).exists();
+    let mut numbers =
+        (versions.entries.iter()).filter_map(|version| versions.parse_number(&version.url.key));
+    let mut ambiguity = None;
+    if numbers.any(has_local_copy)
+        && has_same_content(&file.path, &versions.entries[0].stat).await?
+    {
+        let (&number, latest) = undisputed.last_key_value().expect("the root is a version");
+        if number == 1 || has_local_copy(number) {
+            plan.is_stored = true;
+            plan.successor_url = latest.url.clone();
+            plan.replaced_urls = versions.list_replaced_urls(&plan.successor_url.key).await?;
+            return Ok(plan);
+        }
+        // Either the tree is older than the latest version, or the user has restored the first content.
+        let local_numbers = undisputed.keys().filter(|&&number| has_local_copy(number));
+        let paths = Vec::from_iter(local_numbers.map(|&number| format_local_version(file, number)));
+        ambiguity = (!paths.is_empty()).then(|| {
+            anyhow!(
+                "this file equals the first version {root}, but the latest is {}. To keep the latest, \
+                 download it as {:?}; to serve this file instead, remove {paths:?}. Then repeat this \
+                 command",
+                latest.url,
+                format_local_version(file, number)
+            )
+        });
     }
     // The file may also have been updated from a version that a manual correction made the only one.
     let mut candidates = vec![versions.get_latest().1];
@@ -428,6 +457,9 @@ pub(super) async fn plan_version(
         }
     }
     if !plan.is_stored {
+        if let Some(error) = ambiguity {
+            return Err(error);
+        }
         plan.url = versions.format_url(next_number);
         plan.tags = Some(format!("{VERSION_TAG}={next_number}"));
         versions.check_untagged_keys(file).await?;
