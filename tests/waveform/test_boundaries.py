@@ -67,11 +67,11 @@ def test_window_between_two_files_of_a_better_quality_is_covered(archive):
     assert archive.fetch_records(start=MIDNIGHT + 9.25, end=MIDNIGHT + 9.75) == b""
 
 
-@pytest.mark.parametrize("rate", [1, 0.01])
-def test_availability_does_not_depend_on_the_files_at_the_edges_of_a_window(archive, rate):
+@pytest.mark.parametrize(("rate", "channel"), [(1, "HHZ"), (0.01, "UHZ")])
+def test_availability_does_not_depend_on_the_files_at_the_edges_of_a_window(archive, rate, channel):
     ranges = [range(100), range(100, 200), range(200, 300), range(301, 400)]
     for station, file_count in [("ONE", 1), ("MANY", len(ranges))]:
-        codes = f"{archive.network}.{station}..HHZ"
+        codes = f"{archive.network}.{station}..{channel}"
         records = [pack_range(codes, MIDNIGHT, rate, indices)[0] for indices in ranges]
         for index in range(file_count):
             archive.store_file(f"{station}-{index}", records[index::file_count])
@@ -91,7 +91,7 @@ def test_availability_does_not_depend_on_the_files_at_the_edges_of_a_window(arch
 @pytest.mark.parametrize(("rate", "has_span"), [(1 / 86_400, True), (0.01, True), (1, False)])
 def test_availability_lists_a_window_between_two_files_with_gaps(archive, rate, has_span):
     """The catalog has no sample rate for such files. At 1 Hz, the window is in a real gap."""
-    codes, period = f"{archive.network}.STA..HHZ", max(1 / rate, 100)
+    codes, period = f"{archive.network}.STA..UHZ", max(1 / rate, 100)
     files = [(-9 / rate, [range(3), range(7, 10)]), (period, [range(3), range(7, 10)])]
     for index, (offset, ranges) in enumerate(files):
         records = [pack_range(codes, MIDNIGHT + offset, rate, indices)[0] for indices in ranges]
@@ -99,6 +99,39 @@ def test_availability_lists_a_window_between_two_files_with_gaps(archive, rate, 
     start, end = MIDNIGHT + 0.4 * period, MIDNIGHT + 0.6 * period
     lines = archive.query_availability(start=start, end=end).text.splitlines()[1:]
     assert [line.split()[-2:] for line in lines] == [[str(start), str(end)]] * has_span
+
+
+def store_slow_files(archive: Archive, channel: str) -> dict:
+    """Store two consecutive files of 0.01 Hz, and return a window between them."""
+    codes = f"{archive.network}.STA..{channel}"
+    for first in [0, 10]:
+        archive.store_file(str(first), pack_range(codes, MIDNIGHT, 0.01, range(first, first + 10)))
+    return {"start": MIDNIGHT + 930, "end": MIDNIGHT + 970}
+
+
+def test_every_channel_pattern_finds_a_window_between_two_files(archive):
+    window = store_slow_files(archive, "UHZ")
+    for pattern in ["UHZ", "U*", "?HZ", "*", "*Z", "**UHZ", "*?HZ", "BHZ,???"]:
+        assert archive.query_availability(cha=pattern, **window).status_code == 200, pattern
+    for pattern in ["VHZ", "?HN", "*N", "??"]:
+        assert archive.query_availability(cha=pattern, **window).status_code == 204, pattern
+
+
+def test_past_window_between_two_files_of_an_unmarked_bucket_is_refused(archive):
+    window = store_slow_files(archive, "UHZ") | {"asof": UTCDateTime()}
+    assert archive.query_availability(**window).status_code == 200
+    archive.get_report("bucket", "waveforms", archive.bucket, "off")
+    assert archive.query_availability(**window).status_code == 403
+    assert archive.query_records(**window).status_code == 204
+    later_window = window | {"start": MIDNIGHT + 3000, "end": MIDNIGHT + 3060}
+    assert archive.query_availability(**later_window).status_code == 204
+
+
+@known_issue
+def test_slow_channel_with_a_fast_band_code_has_a_span_between_two_files(archive):
+    response = archive.query_availability(**store_slow_files(archive, "HHZ"))
+    assert response.status_code in (200, 204)
+    check_behavior(response.status_code == 200, "availability lists no span")
 
 
 def test_merged_qualities_continue_each_other_at_the_edges_of_a_window(archive):

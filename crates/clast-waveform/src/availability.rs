@@ -101,27 +101,51 @@ impl Waveforms {
         get_group: GetGroup,
     ) -> Result<(BTreeMap<Channel, ChannelMatch>, Margins), WaveformError> {
         let mut windows = search.selectors.iter().map(|selector| selector.window);
-        let mut search_margin =
-            match windows.any(|window| window.get_duration() < MAX_MARGIN_SECONDS) {
-                true => MAX_MARGIN_SECONDS,
-                false => INITIAL_MARGIN,
-            };
-        let channels = loop {
-            match self.find_channels(search, search_margin).await {
-                // Rows outside the windows must not make a query exceed its limits.
-                Err(WaveformError::TooLarge { .. }) if search_margin > INITIAL_MARGIN => {
-                    search_margin = INITIAL_MARGIN.max(search_margin / MARGIN_REDUCTION_FACTOR);
-                    search.permit.reuse_memory();
-                }
-                result => break result?,
-            }
+        let slow_margin = match windows.any(|window| window.get_duration() < MAX_MARGIN_SECONDS) {
+            true => MAX_MARGIN_SECONDS,
+            false => INITIAL_MARGIN,
         };
+        let channels = self.find_near_channels(search, slow_margin).await?;
         let margins = channels.iter().filter_map(|(channel, found)| {
             let margin = compute_gap_margin(found, get_group);
             (margin > INITIAL_MARGIN).then(|| (channel.clone(), margin))
         });
         let margins = margins.collect();
         Ok((channels, margins))
+    }
+
+    /// Finds the files that are in the windows of `search`, or from which a span can continue into one.
+    pub(crate) async fn find_contributing_channels(
+        &self,
+        search: &Search,
+    ) -> Result<BTreeMap<Channel, ChannelMatch>, WaveformError> {
+        let mut channels = self.find_near_channels(search, MAX_MARGIN_SECONDS).await?;
+        for found in channels.values_mut() {
+            let mut sources = std::mem::take(&mut found.sources);
+            sources.retain(|source| {
+                found.is_near(source.extent.restore_leap_second(), compute_max_gap(source))
+            });
+            found.sources = sources;
+        }
+        Ok(channels)
+    }
+
+    /// Finds the files within [`INITIAL_MARGIN`] of the windows, or up to `slow_margin` in a slow band.
+    async fn find_near_channels(
+        &self,
+        search: &Search,
+        mut slow_margin: f64,
+    ) -> Result<BTreeMap<Channel, ChannelMatch>, WaveformError> {
+        loop {
+            match (self.find_channels_by_band(search, INITIAL_MARGIN, slow_margin)).await {
+                // Rows outside the windows must not make a query exceed its limits.
+                Err(WaveformError::TooLarge { .. }) if slow_margin > INITIAL_MARGIN => {
+                    slow_margin = INITIAL_MARGIN.max(slow_margin / MARGIN_REDUCTION_FACTOR);
+                    search.permit.reuse_memory();
+                }
+                result => return result,
+            }
+        }
     }
 
     /// Returns the uncut spans of `channels` within `margins` of their windows, and drops other sources.
@@ -192,22 +216,23 @@ fn get_margin(margins: &Margins, channel: &Channel) -> f64 {
     margins.get(channel).copied().unwrap_or(INITIAL_MARGIN)
 }
 
+/// Returns the longest time in seconds between `source` and a span that may continue it.
+fn compute_max_gap(source: &Source) -> f64 {
+    let Some(sample_rate) = source.sample_rate else {
+        return MAX_MARGIN_SECONDS;
+    };
+    let span = TimeSpan {
+        interval: source.extent,
+        sample_rate,
+    };
+    compute_span_margin(&span).unwrap_or(0.0)
+}
+
 /// Returns the longest time between two files of one group that has a whole window of `found`,
 /// and that may be a sample period.
 fn compute_gap_margin(found: &ChannelMatch, get_group: GetGroup) -> f64 {
     let mut sources = Vec::from_iter(&found.sources);
     sources.sort_by_key(|source| (get_group(source.quality), source.extent));
-    let get_max_gap = |source: &Source| match source.sample_rate {
-        Some(sample_rate) => {
-            let interval = source.extent;
-            compute_span_margin(&TimeSpan {
-                interval,
-                sample_rate,
-            })
-            .unwrap_or(0.0)
-        }
-        None => MAX_MARGIN_SECONDS,
-    };
     let mut margin = 0.0_f64;
     for sources in
         sources.chunk_by(|left, right| get_group(left.quality) == get_group(right.quality))
@@ -219,7 +244,7 @@ fn compute_gap_margin(found: &ChannelMatch, get_group: GetGroup) -> f64 {
                 end: source.extent.start,
             };
             let mut parts = gap.intersect_all(&found.windows);
-            if gap.get_duration() <= get_max_gap(previous).min(get_max_gap(source))
+            if gap.get_duration() <= compute_max_gap(previous).min(compute_max_gap(source))
                 && parts.any(|part| gap.start < part.start && part.end < gap.end)
             {
                 margin = margin.max(gap.get_duration());

@@ -23,6 +23,7 @@ mod admission;
 mod answer_length;
 mod attachment;
 mod availability;
+mod bands;
 mod batch;
 mod finality;
 mod index_budget;

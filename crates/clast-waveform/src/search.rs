@@ -1,6 +1,7 @@
 //! Finds the files that a query touches.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use clast_rpc::encoding::decode;
 use futures::FutureExt;
 
 use crate::attachment::{RowFields, RowValue};
+use crate::bands::restrict_to_slow_bands;
 use crate::{QueryPermit, WaveformError, Waveforms};
 
 const MAX_ROW_COUNT: usize = 200_000;
@@ -20,6 +22,8 @@ const MAX_ROW_COUNT: usize = 200_000;
 const ROW_BYTES: usize = 768;
 /// The most spans that one query may hold in memory.
 pub(crate) const MAX_SPAN_COUNT: u64 = 1_000_000;
+/// The most patterns that a search may add for the channels of slow bands.
+const MAX_SLOW_PATTERN_COUNT: u64 = 200_000;
 /// A narrow search names at most this many stations, without wildcards.
 const MAX_NARROW_STATION_COUNT: usize = 16;
 /// A record that contains a leap second is assumed to end within this many seconds after it.
@@ -82,6 +86,30 @@ impl Search {
             quality_codes,
             as_of: None,
         })
+    }
+
+    /// Returns the selectors, restricted to the channels of slow bands.
+    fn build_slow_selectors(&self) -> Result<Vec<Selector>, WaveformError> {
+        let (mut selectors, mut pattern_count) = (Vec::new(), 0);
+        for Selector { patterns, window } in self.selectors.iter() {
+            let [networks, stations, locations, channels] = patterns;
+            let mut slow_channels = Vec::new();
+            for pattern in channels {
+                let restricted = restrict_to_slow_bands(pattern);
+                pattern_count += restricted.len() as u64;
+                WaveformError::check_limit(pattern_count, MAX_SLOW_PATTERN_COUNT, "patterns")?;
+                slow_channels.extend(restricted);
+            }
+            if !slow_channels.is_empty() {
+                let [networks, stations, locations] =
+                    [networks, stations, locations].map(Vec::clone);
+                selectors.push(Selector {
+                    patterns: [networks, stations, locations, slow_channels],
+                    window: *window,
+                });
+            }
+        }
+        Ok(selectors)
     }
 
     /// Returns whether the search probably finds few rows.
@@ -204,12 +232,22 @@ impl ChannelMatch {
 }
 
 impl Waveforms {
-    /// Returns one of the buckets of `search` that has a file in its windows.
-    pub async fn find_bucket(&self, search: &Search) -> Result<Option<String>, WaveformError> {
+    /// Returns one of the buckets of `search` that has a file in its windows. If the answer
+    /// `includes_neighbors`, a file counts too if a span can continue from it into a window.
+    pub async fn find_bucket(
+        &self,
+        search: &Search,
+        includes_neighbors: bool,
+    ) -> Result<Option<String>, WaveformError> {
         if search.buckets.is_empty() {
             return Ok(None);
         }
-        let find_channels = || self.find_channels(search, 0.0);
+        let find_channels = || async {
+            match includes_neighbors {
+                true => self.find_contributing_channels(search).await,
+                false => self.find_channels(search, 0.0).await,
+            }
+        };
         let channels = (search.permit).run_with_memory(search.is_narrow(), find_channels);
         let mut sources = channels
             .await?
@@ -224,12 +262,30 @@ impl Waveforms {
         search: &Search,
         margin: f64,
     ) -> Result<BTreeMap<Channel, ChannelMatch>, WaveformError> {
+        self.find_channels_by_band(search, margin, margin).await
+    }
+
+    /// Like [`Self::find_channels`], but the channels of slow bands get the wider `slow_margin`.
+    pub(crate) async fn find_channels_by_band(
+        &self,
+        search: &Search,
+        margin: f64,
+        slow_margin: f64,
+    ) -> Result<BTreeMap<Channel, ChannelMatch>, WaveformError> {
         self.objects.confirm_absence().await?;
+        let slow_selectors = match slow_margin > margin {
+            true => search.build_slow_selectors()?,
+            false => Vec::new(),
+        };
         // The catalog's selectors are a second copy.
-        search
-            .permit
-            .reserve_memory(compute_memory_size(&search.selectors))?;
-        let selectors = Vec::from_iter(search.selectors.iter().map(|selector| RowSelector {
+        search.permit.reserve_memory(
+            compute_memory_size(&search.selectors) + 2 * compute_memory_size(&slow_selectors),
+        )?;
+        let entries = Vec::from_iter(
+            (search.selectors.iter().zip(repeat(margin)))
+                .chain(slow_selectors.iter().zip(repeat(slow_margin))),
+        );
+        let selectors = Vec::from_iter(entries.iter().map(|&(selector, margin)| RowSelector {
             patterns: selector.patterns.clone(),
             interval: selector.compute_row_interval(margin),
             as_of: search.as_of,
@@ -244,7 +300,7 @@ impl Waveforms {
         // Without type erasure, the `Send` check of a request exceeds the compiler's recursion limit.
         for (selector_index, row) in self.find_rows(search, &selectors).boxed().await? {
             let (channel, source) = Source::from_row(row)?;
-            let window = search.selectors[selector_index].window;
+            let (&Selector { window, .. }, margin) = entries[selector_index];
             let extent = source.extent.restore_leap_second();
             // The shards omit withdrawn files too, unless a recovery has lost the withdrawal.
             if search.quality_codes.contains(source.quality.to_code())

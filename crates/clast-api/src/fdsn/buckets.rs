@@ -35,6 +35,7 @@ pub(super) async fn run_in_buckets<T, F: Future<Output = Result<T, FdsnError>>>(
     key: Option<&AccessKey>,
     requested_bucket: Option<&str>,
     search: &Search,
+    includes_neighbors: bool,
     run_query: impl Fn(Search) -> F,
 ) -> Result<T, FdsnError> {
     let as_of = search.as_of;
@@ -46,7 +47,7 @@ pub(super) async fn run_in_buckets<T, F: Future<Output = Result<T, FdsnError>>>(
         let unmarked_search = build_search(&selection.unmarked_names);
         let query = Box::pin(run_query(build_search(&selection.names)));
         Box::pin(async move {
-            check_unmarked_buckets(gateway, &unmarked_search).await?;
+            check_unmarked_buckets(gateway, &unmarked_search, includes_neighbors).await?;
             query.await
         })
     };
@@ -75,8 +76,17 @@ pub(super) async fn run_in_buckets<T, F: Future<Output = Result<T, FdsnError>>>(
 
 /// Fails if the buckets of `search` have contributed to its answer. Without their marks they must not
 /// be served, and an answer without them would pass for the cited one.
-async fn check_unmarked_buckets(gateway: &Gateway, search: &Search) -> Result<(), FdsnError> {
-    let Some(bucket) = gateway.waveforms().find_bucket(search).boxed().await? else {
+async fn check_unmarked_buckets(
+    gateway: &Gateway,
+    search: &Search,
+    includes_neighbors: bool,
+) -> Result<(), FdsnError> {
+    let Some(bucket) = gateway
+        .waveforms()
+        .find_bucket(search, includes_neighbors)
+        .boxed()
+        .await?
+    else {
         return Ok(());
     };
     let detail = format!(

@@ -189,9 +189,15 @@ impl FdsnServices {
                 }
             }
         };
-        let response =
-            buckets::run_in_buckets(&self.gateway, key.as_ref(), bucket, &search, answer_query)
-                .await?;
+        let response = buckets::run_in_buckets(
+            &self.gateway,
+            key.as_ref(),
+            bucket,
+            &search,
+            operation != Operation::Records,
+            answer_query,
+        )
+        .await?;
         response.ok_or_else(|| FdsnError::new(no_data_status, "no data matches the request"))
     }
 }
