@@ -36,21 +36,25 @@ def restore_backup(cluster, directory) -> None:
         shutil.move(directory / name, get_raft_directory(cluster, name))
 
 
-def choose_absent_holders(cluster) -> set[str]:
-    """In `NARROW_PROFILE`, return two nodes that volume 1 needs and a cold start does not."""
+def choose_absent_holders(cluster, volume_id: int = 1) -> set[str]:
+    """In `NARROW_PROFILE`, return two nodes that the volume needs and a cold start does not."""
 
     def list_voter_sets() -> list[set[str]]:
         return [set(group["voters"]) for group in cluster.get_report("status")["raft_groups"]]
 
     wait_until(lambda: all(len(names) == 5 for names in list_voter_sets()), "all nodes vote")
     voter_sets = list_voter_sets()
-    holders = [slot["node"] for slot in cluster.get_report("volume", "show", "1")["slots"]]
-    return next(
+    volume = cluster.get_report("volume", "show", str(volume_id))
+    holders = [slot["node"] for slot in volume["slots"]]
+    pairs = (
         set(pair)
         for start in (0, 3, 6)
         for pair in itertools.combinations(holders[start : start + 3], 2)
         if not any(set(pair) <= names for names in voter_sets)
     )
+    # A test may pause one of them, which must not delay a write until an election.
+    leaders = {group["leader"] for group in cluster.get_report("status")["raft_groups"]}
+    return min(pairs, key=lambda pair: pair <= leaders)
 
 
 def wait_for_service_or_proof(cluster, path: str) -> bool:

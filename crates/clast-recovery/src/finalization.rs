@@ -1,4 +1,4 @@
-//! Ends the wait for the missing slot files of an unreconciled volume, at the operator's request.
+//! Ends the wait for the missing slot files of a volume, at the operator's request.
 //!
 //! No process can decide that: a recovery may not know the absent holders, and an unmounted disk
 //! looks like a replaced one.
@@ -30,7 +30,7 @@ pub struct FinalizationRequest {
 pub enum FinalizationError {
     /// The request lacks `accept_data_loss`.
     #[error(
-        "finalizing volume {0} permanently discards whatever only its missing slot files could restore; add --accept-data-loss if no node or disk from before the recovery can return"
+        "finalizing volume {0} permanently discards whatever only its missing slot files could restore; add --accept-data-loss if no absent node or disk can return"
     )]
     Unconfirmed(VolumeId),
     /// A node that is up may have more files.
@@ -54,7 +54,8 @@ pub struct VolumeFinalizer {
 
 impl VolumeFinalizer {
     /// Adopts the reachable files of volume `id` with their keys, and makes it an ordinary volume.
-    /// Does nothing unless it is unreconciled.
+    /// If its tail is [suspected](HistoryState::Suspected), this discards the tail. Otherwise it does
+    /// nothing unless the volume is unreconciled.
     pub async fn finalize_volume(
         &self,
         id: VolumeId,
@@ -62,14 +63,15 @@ impl VolumeFinalizer {
     ) -> Result<(), FinalizationError> {
         let cluster = &self.cluster;
         let view = cluster.refresh_view().await?;
-        if !view
-            .get_volume(id)
-            .is_some_and(|volume| volume.is_unreconciled())
-        {
+        let is_unreconciled = (view.get_volume(id)).is_some_and(|volume| volume.is_unreconciled());
+        if !is_unreconciled && !self.history.is_volume_suspected(id) {
             return Ok(());
         }
         if !request.accept_data_loss {
             return Err(FinalizationError::Unconfirmed(id));
+        }
+        if !is_unreconciled {
+            return Ok(self.discard_tail(id).await?);
         }
         let nodes = Vec::from_iter(iter_live_nodes(view.topology()));
         let listing = list_slot_files(cluster, nodes.clone(), &|other| other == id).await;
@@ -85,9 +87,23 @@ impl VolumeFinalizer {
             finish_reconciliation(cluster, &reconciled.volume).await?;
             tracing::warn!(volume = %id, "finalized a volume without its missing slot files");
             // The operator has confirmed that the absent nodes cannot return with a proof.
-            self.history.record_result(HistoryState::Consistent);
+            // The tail of another volume needs its own confirmation, which all gateways then see.
+            if self.history.check_suspicion().is_ok() {
+                self.history.record_result(HistoryState::Consistent);
+            }
             cluster.refresh_view().await?;
         }
+        Ok(())
+    }
+
+    /// Ends the write epoch of volume `id` at its committed length, which ends the suspicion on every
+    /// gateway. If this is interrupted, the volume is unreconciled, and the request can be repeated.
+    async fn discard_tail(&self, id: VolumeId) -> Result<(), MetadataError> {
+        let cluster = &self.cluster;
+        cluster.metadata.mark_volume_unreconciled(id).await?;
+        finish_reconciliation(cluster, &cluster.metadata.get_volume(id).await?).await?;
+        tracing::warn!(volume = %id, "discarded the undecodable tail of a volume");
+        cluster.refresh_view().await?;
         Ok(())
     }
 }

@@ -118,7 +118,8 @@ impl HistoryGuard {
         Err(MetadataError::Unavailable(format!(
             "The metadata may be from a backup, so listings, time queries and unknown keys are refused: \
              too few holders run to decode the manifest copies at the end of volume {}, and {reason}. \
-             Start or remove the absent nodes.",
+             Start the absent nodes. If they cannot return, run `clast volume finalize ID --accept-data-loss` \
+             for each such volume; unless a backup was restored, that discards only unacknowledged writes.",
             format_names(volumes.iter()).unwrap_or_default()
         )))
     }

@@ -319,7 +319,7 @@ impl Scheduler {
                 tracing::debug!(%volume, error, "repair failed and will be retried");
                 if is_undecodable {
                     self.stuck_reasons.lock().remove(&volume);
-                } else if !lacks_quorum {
+                } else if !lacks_quorum || self.coordinator.history.is_volume_suspected(volume) {
                     self.stuck_reasons.lock().insert(volume, error);
                 }
                 attempt.schedule_retry(&mut self.queue, repair_error, Timestamp::now());

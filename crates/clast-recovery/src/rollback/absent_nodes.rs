@@ -49,7 +49,7 @@ pub(super) fn assess_absent_nodes<'a>(
         nodes,
     };
     for volume in view.archive_volumes() {
-        let slots = Vec::from_iter(volume.iter_slots().map(|(index, slot)| {
+        let mut slots = Vec::from_iter(volume.iter_slots().map(|(index, slot)| {
             if absent_ids.contains(&slot.node) {
                 SlotEvidence::Absent
             } else if slot.state != SlotState::Active || !listed_nodes.contains(&slot.node) {
@@ -60,10 +60,25 @@ pub(super) fn assess_absent_nodes<'a>(
                 SlotEvidence::NoTail
             }
         }));
-        if may_hide_tail(profile, &slots, |rows| {
-            volume.matrix.is_decodable_from(rows)
-        }) {
+        let is_decodable = |rows| volume.matrix.is_decodable_from(rows);
+        if may_hide_tail(profile, &slots, is_decodable) {
             result.may_complete_proof = true;
+            // A slot has not failed if its holder lacks only another disk.
+            for (index, slot) in volume.iter_slots() {
+                let has_tail = survey.has_tail(volume, index);
+                // A complete listing need not have the file of an empty volume.
+                let is_listed = survey.is_in_incomplete_listing(volume, index)
+                    || (listed_nodes.contains(&slot.node)
+                        && (has_tail || volume.committed_length > 0));
+                let is_disk_down = (view.topology().get_node(slot.node))
+                    .is_some_and(|node| node.is_disk_down(slot.generation));
+                if is_listed && !is_disk_down && slot.state == SlotState::Active {
+                    slots[index.as_usize()] = match has_tail {
+                        true => SlotEvidence::Tail,
+                        false => SlotEvidence::NoTail,
+                    };
+                }
+            }
             // An operator has accepted that the keys of an unreconciled volume are missing.
             if is_tail_suspicious(profile, &slots) && !volume.is_unreconciled() {
                 result.undecodable_volumes.push(volume);

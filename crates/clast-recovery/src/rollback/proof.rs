@@ -1,6 +1,6 @@
 //! Finds what slot files have and no history that led to the current metadata can have written.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use clast_codec::Profile;
@@ -43,6 +43,8 @@ pub(super) struct SlotFileSurvey {
     pub nodes: BTreeSet<NodeId>,
     /// Those of them whose full listing lacks the file of an active slot.
     pub incomplete_nodes: BTreeSet<NodeId>,
+    /// The files that `incomplete_nodes` did list.
+    files_of_incomplete_nodes: HashSet<(NodeId, SlotFileId)>,
     headers: HashMap<(NodeId, SlotFileId), SlotHeader>,
 }
 
@@ -107,9 +109,11 @@ impl SlotFileSurvey {
                         == Some(id)
                 });
                 let is_complete = required_files.count() >= expected_count;
+                let incomplete_listing = (!is_complete)
+                    .then(|| Vec::from_iter(headers.iter().map(|header| (id, header.slot_file))));
                 headers.retain(|header| is_ahead_of_view(view, header));
                 headers.shrink_to_fit();
-                Some((id, headers, is_complete))
+                Some((id, headers, incomplete_listing))
             });
         }
         let mut listings = Vec::new();
@@ -120,9 +124,12 @@ impl SlotFileSurvey {
         }
         let stragglers = calls.take_until(tokio::time::sleep(STRAGGLER_TIMEOUT));
         listings.extend(stragglers.collect::<Vec<_>>().await.into_iter().flatten());
-        for (id, headers, is_complete) in listings {
+        for (id, headers, incomplete_listing) in listings {
             self.nodes.insert(id);
-            (self.incomplete_nodes).extend((!is_complete).then_some(id));
+            if let Some(files) = incomplete_listing {
+                self.incomplete_nodes.insert(id);
+                self.files_of_incomplete_nodes.extend(files);
+            }
             for header in headers {
                 self.headers.insert((id, header.slot_file), header);
             }
@@ -136,6 +143,12 @@ impl SlotFileSurvey {
                 .is_none_or(|volume| volume.iter_nodes().any(|holder| holder == *node))
         });
         files.map(|(_, id)| id.volume).collect()
+    }
+
+    /// Returns whether the holder of slot `index` is among `incomplete_nodes`, but has listed that file.
+    pub fn is_in_incomplete_listing(&self, volume: &Volume, index: SlotIndex) -> bool {
+        let holder = volume.slots[index.as_usize()].node;
+        (self.files_of_incomplete_nodes).contains(&(holder, volume.get_slot_file(index)))
     }
 
     /// Returns whether the file of slot `index` exceeds the committed length of `volume`.

@@ -32,7 +32,7 @@ pub enum VolumeCommand {
         #[command(flatten)]
         report: ReportArguments,
     },
-    /// Stop waiting for the slot files of a volume that a recovery could not reach
+    /// Stop waiting for the slot files of a volume that is unreconciled or has an undecodable tail
     Finalize {
         /// Volume ID
         id: u64,
