@@ -165,6 +165,8 @@ def test_backup_is_detected_without_the_files_of_newer_volumes(start_small_clust
         old_volumes = {volume["id"] for volume in cluster.get_report("volume", "list")}
         # The key then needs a new volume.
         cluster.get_report("cluster", "rotate-tag-key")
+        # A long pause for the backup leaves nodes listed as down until their next probe.
+        wait_until(lambda: cluster.get_report("status")["nodes_down"] == 0, "every node is up")
         store_key(cluster, "first")
         newest_id = max(volume["id"] for volume in cluster.get_report("volume", "list"))
 
