@@ -86,3 +86,8 @@ is pending. Its assertion is unchanged.
 `a_failed_disk_takes_out_only_its_own_slots` timed out in 1 of 23 runs on an overloaded 32-core machine. It renames a data directory that has no file system of its own, so the node
 creates the path again after 1 s, as [documented](../docs/disks.md#missing-and-replaced-disks). The repair began later than that, and put some slots there instead of on the other disk.
 A dangling link now keeps the path unusable. The assertions are unchanged.
+
+## Two clusters with one port
+
+A client test failed in `clast dev up --port 0` with "Address already in use", in a run with 12 workers. A port that one cluster has chosen is free until its gateway starts, and while
+that is stopped, so another can choose it. The client tests now reserve a block of ports for each cluster with a socket. The Rust tests already use a loopback address of their own.

@@ -8,7 +8,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import boto3
@@ -19,6 +19,10 @@ COMMAND_TIMEOUT_SECONDS = 300
 CONDITION_TIMEOUT_SECONDS = 180
 # Below the ephemeral ports, which an outgoing connection could take before a server starts.
 SERVER_PORTS = range(20_000, 32_768)
+GATEWAY_PORTS = range(10_000, 16_000)
+# Each cluster has this many ports for its gateways, and as many for their admin endpoints.
+PORT_BLOCK_LENGTH = 10
+ADMIN_PORT_OFFSET = 100
 
 
 def build_binary() -> Path:
@@ -48,6 +52,24 @@ def iterate_free_addresses() -> Iterator[str]:
         except OSError:
             continue
         yield f"{host}:{port}"
+
+
+def reserve_gateway_ports() -> tuple[int, socket.socket]:
+    """Return the first of a block of free ports, and a socket on its last that reserves the block.
+
+    A port that `clast dev up --port 0` has chosen is free until its gateway starts, and while that
+    is stopped, so a concurrent cluster could choose it too.
+    """
+    blocks = GATEWAY_PORTS[::PORT_BLOCK_LENGTH]
+    ports = [port for port in blocks if port % (2 * ADMIN_PORT_OFFSET) < ADMIN_PORT_OFFSET]
+    for first_port in random.sample(ports, len(ports)):
+        *gateway_ports, last_port = range(first_port, first_port + PORT_BLOCK_LENGTH)
+        with suppress(OSError), socket.create_server(("127.0.0.1", last_port)) as reservation:
+            for port in gateway_ports:
+                for offset in (0, ADMIN_PORT_OFFSET):
+                    socket.create_server(("127.0.0.1", port + offset)).close()
+            return first_port, reservation.dup()
+    raise OSError(f"no block of ports is free in {GATEWAY_PORTS}")
 
 
 class Cluster:
@@ -135,10 +157,12 @@ def start_cluster(
 ) -> Iterator[Cluster]:
     """Run `clast dev up` with `options`. The servers inherit `environment`."""
     cluster = Cluster(binary, directory, environment)
+    port, reservation = reserve_gateway_ports()
     try:
-        cluster.run_dev_command("up", "--port", "0", *options)
+        cluster.run_dev_command("up", "--port", str(port), *options)
         yield cluster
     finally:
         cluster.run_dev_command("down")
+        reservation.close()
         # The logs stay for diagnosis.
         shutil.rmtree(directory / "data")
