@@ -84,7 +84,7 @@ pub struct KeyState {
     required_since: Duration,
     /// Whether its first write began before a recovery accepted a loss.
     predates_accepted_loss: bool,
-    /// Whether no write has been acknowledged since that loss. An absent key accepts other bytes.
+    /// Whether no response has shown the key since that loss. An absent key accepts other bytes.
     may_be_rewritten: bool,
     written_seeds: Vec<u64>,
     /// Those of `written_seeds` that agree with every response.
@@ -128,9 +128,7 @@ impl Checker {
             Event::WriteAcknowledged { key, content_seed } => {
                 self.last_write_start = self.last_write_start.max(period.start);
                 let state = self.get_key(key)?;
-                if std::mem::take(&mut state.may_be_rewritten)
-                    && period.start < state.required_since
-                {
+                if state.may_be_rewritten && period.start < state.required_since {
                     state.candidate_seeds.clone_from(&state.written_seeds);
                 }
                 self.observe_key(key, period.end, |seed| seed == *content_seed)?;
@@ -250,6 +248,7 @@ impl Checker {
             format!("{key} exists, but its only upload was interrupted or aborted")
         })?;
         state.visible_since.get_or_insert(time);
+        state.may_be_rewritten = false;
         state.candidate_seeds.retain(|&seed| is_possible(seed));
         ViolationKind::ChangedFile.require_that(!state.candidate_seeds.is_empty(), || {
             format!("no single content of {key} explains its responses")
@@ -360,8 +359,11 @@ mod tests {
             check_event(&mut checker, 6, create_read(2, 100, None)),
             None
         );
+        // A key that a client has seen since the loss is not absent.
+        checker.allow_absences();
+        assert_eq!(check_event(&mut checker, 8, create_listing(&[100])), None);
         assert_eq!(
-            check_event(&mut checker, 8, create_acknowledgement(1)),
+            check_event(&mut checker, 10, create_acknowledgement(1)),
             Some(ChangedFile)
         );
     }
