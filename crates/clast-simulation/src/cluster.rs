@@ -14,8 +14,8 @@ use clast_gateway::status::StartupMonitor;
 use clast_gateway::{Gateway, GatewayConfig, UnregisteredGateway};
 use clast_harness::faults::{History, ViolationKind};
 use clast_node::{StorageNode, run_simulated_node};
-use clast_planner::SlotFileId;
 use clast_planner::repair::RepairMode;
+use clast_planner::{RangeSet, SlotFileId, VolumeId};
 use clast_protocol::Probe;
 use clast_raft::RaftClient;
 use clast_raft::simulation::SimulatedGroups;
@@ -83,6 +83,10 @@ pub struct Cluster {
     pub observer: Observer,
     /// The nodes whose slot files may differ from the volume table until the cluster has healed.
     pub damaged_nodes: RefCell<BTreeSet<String>>,
+    /// The nodes whose records were ever corrupted.
+    pub corrupted_nodes: RefCell<BTreeSet<String>>,
+    /// The ranges that were marked as unreferenced and undecodable when `cluster` was lost.
+    pub unreferenced_holes: RefCell<BTreeMap<VolumeId, RangeSet>>,
     /// The nodes that may be quarantined.
     pub dishonest_nodes: RefCell<BTreeSet<String>>,
     /// When a node was last killed or a slot file damaged.
@@ -142,6 +146,8 @@ impl Cluster {
             groups,
             history: History::create(&Path::new(ROOT_DIRECTORY).join("history.jsonl"))?,
             damaged_nodes: RefCell::default(),
+            corrupted_nodes: RefCell::default(),
+            unreferenced_holes: RefCell::default(),
             dishonest_nodes: RefCell::default(),
             last_loss_time: Cell::default(),
             has_accepted_loss: Cell::default(),

@@ -5,9 +5,10 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clast_harness::faults::ViolationKind::{LostFile, NoRecovery};
 use clast_planner::Membership;
+use clast_planner::repair::find_unreferenced_holes;
 use clast_raft::GroupId;
 use clast_recovery::{
-    FinalizationRequest, Recovery, RecoveryConfig, RecoveryError, RecoveryOptions,
+    FinalizationRequest, Losses, Recovery, RecoveryConfig, RecoveryError, RecoveryOptions,
 };
 use rand::{random, random_bool, random_range};
 use tokio::time::sleep;
@@ -139,6 +140,9 @@ impl Schedule {
         let groups = self.cluster.groups.list_groups();
         let lost_count = random_range(1..=groups.len());
         let lost_groups = choose_items(groups, lost_count);
+        if lost_groups.contains(&GroupId::Cluster) {
+            self.record_lost_findings();
+        }
         for &group in &lost_groups {
             let log_length = self.cluster.groups.get_log_length(group);
             let kept_length = match random_range(0..3) {
@@ -158,17 +162,50 @@ impl Schedule {
         lost_groups.contains(&GroupId::Cluster)
     }
 
+    /// Records what only `cluster` knows about the slot files, before that group is lost.
+    fn record_lost_findings(self) {
+        let cluster = self.cluster;
+        // A stale survivor can reinstate a replaced file, whose rot is then undetected again (I2).
+        (cluster.damaged_nodes.borrow_mut()).extend(cluster.corrupted_nodes.borrow().clone());
+        let Ok(view) = cluster.observer.load_view() else {
+            return;
+        };
+        for volume in view.volumes() {
+            (cluster
+                .unreferenced_holes
+                .borrow_mut()
+                .entry(volume.id)
+                .or_default())
+            .extend(find_unreferenced_holes(cluster.profile, volume).iter());
+        }
+    }
+
+    /// Returns whether `losses` has only ranges that were undecodable and marked before the disaster.
+    /// Without its mark, such a manifest copy looks like one that was lost.
+    fn has_only_known_holes(self, losses: &Losses) -> bool {
+        let holes = self.cluster.unreferenced_holes.borrow();
+        let mut unknown_losses = losses.clone();
+        unknown_losses.unreadable_ranges.retain(|range| {
+            !(holes.get(&range.volume))
+                .is_some_and(|holes| holes.find_gaps(range.start..range.end).is_empty())
+        });
+        unknown_losses.is_empty()
+    }
+
     /// Accepts a loss only if the recovery reports one, which it may not if the absences are tolerated.
     async fn recover_groups(self, is_tolerated: bool) -> anyhow::Result<()> {
         let start_time = get_time();
         if let Some(losses) = self.run_recovery(false).await? {
             ensure!(
                 !has_had_faults_since(start_time),
-                "a link fault may explain {losses}"
+                "a link fault may explain {losses:?}"
             );
-            LostFile.require_that(!is_tolerated, || format!("the recovery reports {losses}"))?;
-            self.cluster.history.lock_checker().allow_absences();
-            self.cluster.has_accepted_loss.set(true);
+            if !(is_tolerated && self.has_only_known_holes(&losses)) {
+                LostFile
+                    .require_that(!is_tolerated, || format!("the recovery reports {losses:?}"))?;
+                self.cluster.history.lock_checker().allow_absences();
+                self.cluster.has_accepted_loss.set(true);
+            }
             ensure!(
                 self.run_recovery(true).await?.is_none(),
                 "the groups stay closed"
@@ -178,7 +215,7 @@ impl Schedule {
     }
 
     /// Runs `cluster recover`, which may be killed, and returns the losses that keep it from finishing.
-    async fn run_recovery(self, accept_data_loss: bool) -> anyhow::Result<Option<String>> {
+    async fn run_recovery(self, accept_data_loss: bool) -> anyhow::Result<Option<Losses>> {
         let (config, process) = (
             self.cluster.create_gateway_config(0)?,
             self.cluster.spawn_process("recovery"),
@@ -200,7 +237,7 @@ impl Schedule {
             }
             let report = recovery.run(options, |step| tracing::info!(step)).await?;
             tracing::info!(?report, "the recovery has ended");
-            Ok((!report.is_complete).then(|| format!("{:?}", report.losses)))
+            Ok((!report.is_complete).then_some(report.losses))
         });
         let result = tokio::select! {
             result = task => result,

@@ -194,6 +194,7 @@ impl Schedule {
             }
             FaultKind::BitRot | FaultKind::ForgeRecords => {
                 cluster.record_damage(victims);
+                (cluster.corrupted_nodes.borrow_mut()).extend(victims.iter().cloned());
                 let forgery = choose_item(FORGERIES).filter(|_| kind == FaultKind::ForgeRecords);
                 for name in victims {
                     cluster

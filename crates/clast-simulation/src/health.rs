@@ -74,6 +74,8 @@ impl Schedule {
             self.check_health().await
         })
         .await?;
+        needs_scrub |= !(self.cluster.damaged_nodes.borrow())
+            .is_disjoint(&self.cluster.corrupted_nodes.borrow());
         while needs_scrub {
             // A scrub skips the other slots of a node that it has quarantined.
             needs_scrub = self.run_scrub().await?.skipped_slot_count > 0;
