@@ -91,3 +91,8 @@ A dangling link now keeps the path unusable. The assertions are unchanged.
 
 A client test failed in `clast dev up --port 0` with "Address already in use", in a run with 12 workers. A port that one cluster has chosen is free until its gateway starts, and while
 that is stopped, so another can choose it. The client tests now reserve a block of ports for each cluster with a socket. The Rust tests already use a loopback address of their own.
+
+## Five rows without full rank
+
+The set-up that three tests in `returning_holders.rs` share failed once, because its volume was not unreconciled after the recovery. The report was not kept. By reading, that happens if the rows of the
+five absent slots do not have full rank, which the certifier does not require and which about 1 random matrix in 256 lacks. The set-up now starts again for such a matrix, and prints the report if it fails.

@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::FileExt;
 
+use clast_codec::{Profile, RankTracker};
 use clast_gateway::status::VolumeReport;
 use clast_protocol::ListSlotHeaders;
 use clast_rpc::Payload;
@@ -92,13 +93,25 @@ async fn recover_without_holders_of_released_range() -> (TestCluster, [String; 5
     })
     .await;
     let holders = cluster.get_holders(BUCKET, "4").await;
-    let absent = [2, 5, 6, 7, 8].map(|slot| holders[slot].clone());
+    let absent_slots = [2, 5, 6, 7, 8];
+    let (volume, symbol_count) = (fetch_volume().await, Profile::SMALL.symbol_count());
+    let mut tracker = RankTracker::new(symbol_count);
+    let rows = absent_slots.map(|slot| hex::decode(&volume.slots[slot].coefficients).unwrap());
+    if rows.iter().filter(|row| tracker.insert(row)).count() < symbol_count {
+        // Only sets of six rows are certified. Nothing waits for holders that could not decode a hole.
+        drop(cluster);
+        return Box::pin(recover_without_holders_of_released_range()).await;
+    }
+    let absent = absent_slots.map(|slot| holders[slot].clone());
     let mut nodes = list_running_nodes(&cluster);
     nodes.retain(|node| !absent.contains(node));
     lose_metadata(&cluster, &["identity.toml", "history"]);
     let report = accept_data_loss(&cluster, &nodes).await;
     let unreconciled_volumes = report["unreconciled_volumes"].as_array().unwrap();
-    assert!(unreconciled_volumes.contains(&stat["volumes"][0]));
+    assert!(
+        unreconciled_volumes.contains(&stat["volumes"][0]),
+        "{report}"
+    );
     cluster.run_dev("start", &["gateway-0"]);
     wait_until("the slots are replaced", async || {
         let slots = fetch_volume().await.slots;
