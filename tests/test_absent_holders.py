@@ -137,3 +137,31 @@ def test_gateway_that_starts_without_many_nodes_frees_space(start_small_cluster)
         cluster.create_client().abort_multipart_upload(**upload.identity)
         wait_until(lambda: any(volume["released"] for volume in list_volumes()), "space is freed")
         assert "unchecked_history" not in get_notices(cluster)
+
+
+def test_finalization_keeps_a_tail_whose_holders_have_just_returned(start_small_cluster, tmp_path):
+    with start_small_cluster(
+        *CLUSTER_OPTIONS, node_count=9, profile=NARROW_PROFILE, CLAST_MAX_ACTIVE_VOLUMES="1"
+    ) as cluster:
+        cluster.wait_for_latest_format()
+        client = cluster.create_client()
+        client.create_bucket(Bucket="archive")
+        client.put_object(Bucket="archive", Key="before", Body=b"before")
+        absent_nodes = choose_absent_holders(cluster)
+        create_backup(cluster, tmp_path)
+        assert send_request(cluster, "PUT", "archive/after").status == 200
+        cluster.run_dev_command("kill", "gateway-0")
+        cluster.run_dev_command("kill", "--all")
+        restore_backup(cluster, tmp_path)
+        cluster.run_dev_command("start", *(set(NODE_NAMES) - absent_nodes))
+        cluster.run_dev_command("start", "gateway-0")
+        wait_for_service_or_proof(cluster, "archive/before")
+
+        cluster.run_dev_command("start", *absent_nodes)
+        cluster.run_command("volume", "finalize", "1", "--accept-data-loss")
+
+        def is_history_lost() -> bool:
+            assert get_status_code(cluster, "HEAD", "archive/after") == 503
+            return "lost_history" in get_notices(cluster)
+
+        wait_until(is_history_lost, "the gateway has the proof")

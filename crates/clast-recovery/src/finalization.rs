@@ -11,9 +11,11 @@ use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::history::{HistoryGuard, HistoryState};
 use clast_stripes::read::Reader;
+use clast_stripes::write::HolderCheck;
 use serde::{Deserialize, Serialize};
 
 use crate::adoption::{commit_and_scan, finish_reconciliation};
+use crate::rollback::HistoryChecker;
 use crate::slot_files::{collect_evidence, iter_live_nodes, list_slot_files};
 
 /// A request to make an unreconciled volume an ordinary one.
@@ -70,10 +72,20 @@ impl VolumeFinalizer {
         if !request.accept_data_loss {
             return Err(FinalizationError::Unconfirmed(id));
         }
+        let nodes = Vec::from_iter(iter_live_nodes(view.topology()));
         if !is_unreconciled {
+            // Holders that have returned since the last check may make the tail decodable.
+            let checker = HistoryChecker {
+                cluster: Arc::clone(cluster),
+                history: self.history.clone(),
+            };
+            let ids = Vec::from_iter(nodes.iter().map(|node| node.id));
+            let silent_ids = checker.check_holders(&view, &ids, Some(id)).await?;
+            if let Some(node) = nodes.iter().find(|node| silent_ids.contains(&node.id)) {
+                return Err(FinalizationError::UnlistedNode(node.name.clone()));
+            }
             return Ok(self.discard_tail(id).await?);
         }
-        let nodes = Vec::from_iter(iter_live_nodes(view.topology()));
         let listing = list_slot_files(cluster, nodes.clone(), &|other| other == id).await;
         if let Some(node) = nodes.iter().find(|node| !listing.nodes.contains(&node.id)) {
             return Err(FinalizationError::UnlistedNode(node.name.clone()));
