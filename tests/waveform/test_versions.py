@@ -220,6 +220,18 @@ def test_downloaded_untagged_version_does_not_stay_served(archive, directory, is
         assert directory.put_version(seed) == archive.fetch_records()
 
 
+def test_outdated_tree_with_an_undone_untagged_version_reverts_nothing(archive, directory):
+    first = directory.put_version(1)
+    archive.store_file("day#2", [second := directory.pack_record(2)])
+    directory.correct_keys("supersede", "day", "day#2")
+    directory.correct_keys("include", "day")
+    directory.correct_keys("exclude", "day#2")
+    latest = directory.put_version(3)
+    (directory.path / "day#2").write_bytes(second)
+    assert directory.put_file("day", first).returncode == 1
+    assert archive.fetch_records() == latest
+
+
 def test_downloaded_tree_completes_an_interrupted_supersession(archive, directory):
     directory.put_version(1)
     latest, restored = directory.pack_record(2), directory.path / "restored"

@@ -428,8 +428,12 @@ pub(super) async fn plan_version(
             return Ok(plan);
         }
         // Either the tree is older than the latest version, or the user has restored the first content.
-        let local_numbers = undisputed.keys().filter(|&&number| has_local_copy(number));
-        let paths = Vec::from_iter(local_numbers.map(|&number| format_local_version(file, number)));
+        // Only a disputed key that is still served may be an unrelated file.
+        let local_numbers = (versions.entries.iter())
+            .filter(|version| version.is_hidden() || !versions.is_disputed(version))
+            .filter_map(|version| versions.parse_number(&version.url.key))
+            .filter(|&number| has_local_copy(number));
+        let paths = Vec::from_iter(local_numbers.map(|number| format_local_version(file, number)));
         ambiguity = (!paths.is_empty()).then(|| {
             anyhow!(
                 "this file equals the first version {root}, but the latest is {}. To keep the latest, \
