@@ -96,3 +96,10 @@ that is stopped, so another can choose it. The client tests now reserve a block 
 
 The set-up that three tests in `returning_holders.rs` share failed once, because its volume was not unreconciled after the recovery. The report was not kept. By reading, that happens if the rows of the
 five absent slots do not have full rank, which the certifier does not require and which about 1 random matrix in 256 lacks. The set-up now starts again for such a matrix, and prints the report if it fails.
+
+## A planted bug that Raft's own assertion caught first
+
+`checker_catches_a_vote_from_an_old_disk` failed in 1 of 16 runs on three overloaded cores: the voter with the old disk made `openraft` panic, and the harness reported that before any read
+had missed a key. Such a schedule says nothing about the history checker, so the test now runs another. It still requires the same violation.
+
+`fresh_mode_outlives_every_original_node` has failed twice on an overloaded 8-core machine, and neither message was kept. It passed in 71 runs under load on a 32-core machine. The cause is unknown.

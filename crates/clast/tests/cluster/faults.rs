@@ -79,9 +79,17 @@ fn verify_bug_is_caught(bug: &'static str, kind: FaultKind, expected: ViolationK
         rounds: (0..MAX_TRIGGER_COUNT).map(create_round).collect(),
         planted_bug: Some(bug),
     };
-    let outcome = schedule.run_rounds().unwrap();
-    let (error, log_directory) = outcome.failure.expect("the checker found no violation");
-    println!("{bug} after {:?}: {error}", outcome.counts.faults);
+    let mut failures = (0..MAX_TRIGGER_COUNT).map(|_| {
+        let outcome = schedule.run_rounds().unwrap();
+        let failure = outcome.failure.expect("the checker found no violation");
+        println!("{bug} after {:?}: {}", outcome.counts.faults, failure.0);
+        failure
+    });
+    // A planted bug that breaks Raft's own invariants can end a schedule before any client observes it.
+    let is_raft_panic = |text: String| text.contains("panicked at") && text.contains("/openraft-");
+    let (error, log_directory) = failures
+        .find(|(error, _)| !is_raft_panic(error.to_string()))
+        .expect("Raft panicked in every schedule");
     let actual = error
         .downcast_ref::<Violation>()
         .map(|violation| violation.kind);
