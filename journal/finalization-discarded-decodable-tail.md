@@ -4,5 +4,5 @@ An independent tester (a model) restored a backup without six holders, started t
 
 The [way out of a suspicion](suspected-tail-without-exit.md) caused it, before any release. It trusted the result of the last periodic check.
 
-The command now lists the volume's files on every node that is up and repeats the check, so it fails with the proof of the old metadata. That costs one request to each node.
+The command now lists the volume's files on every node that is up and repeats the check, so it fails with the proof of the old metadata. It also fails while a holder that is listed as down answers. That costs one request to each node.
 `test_finalization_keeps_a_tail_whose_holders_have_just_returned` failed without the fix.

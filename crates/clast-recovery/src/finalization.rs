@@ -4,19 +4,25 @@
 //! looks like a replaced one.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use clast_metadata::MetadataError;
-use clast_planner::VolumeId;
+use clast_metadata::{ClusterView, MetadataError};
+use clast_planner::{Node, VolumeId};
+use clast_protocol::Probe;
+use clast_rpc::{CallError, Payload};
 use clast_runtime::certifier::Certifier;
-use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::cluster::{ClusterHandle, get_peer};
 use clast_runtime::history::{HistoryGuard, HistoryState};
 use clast_stripes::read::Reader;
 use clast_stripes::write::HolderCheck;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::adoption::{commit_and_scan, finish_reconciliation};
 use crate::rollback::HistoryChecker;
 use crate::slot_files::{collect_evidence, iter_live_nodes, list_slot_files};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A request to make an unreconciled volume an ordinary one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,6 +85,9 @@ impl VolumeFinalizer {
                 cluster: Arc::clone(cluster),
                 history: self.history.clone(),
             };
+            if let Some(name) = self.find_starting_holder(&view, id).await {
+                return Err(FinalizationError::UnlistedNode(name));
+            }
             let ids = Vec::from_iter(nodes.iter().map(|node| node.id));
             let silent_ids = checker.check_holders(&view, &ids, Some(id)).await?;
             if let Some(node) = nodes.iter().find(|node| silent_ids.contains(&node.id)) {
@@ -106,6 +115,21 @@ impl VolumeFinalizer {
             cluster.refresh_view().await?;
         }
         Ok(())
+    }
+
+    /// Returns the name of a holder of volume `id` that is listed as down, but answers.
+    async fn find_starting_holder(&self, view: &ClusterView, id: VolumeId) -> Option<String> {
+        let slots = view.get_volume(id)?.slots.iter();
+        let holders = slots.filter_map(|slot| view.topology().get_node(slot.node));
+        let probe_holder = |node: &Node| {
+            let (peer, name) = (get_peer(node), node.name.clone());
+            async move {
+                let call = (self.cluster.rpc).call(&peer, &Probe, Payload::empty(), PROBE_TIMEOUT);
+                matches!(call.await, Ok(_) | Err(CallError::Remote(_))).then_some(name)
+            }
+        };
+        let probes = Vec::from_iter(holders.filter(|node| !node.is_up()).map(probe_holder));
+        join_all(probes).await.into_iter().flatten().next()
     }
 
     /// Ends the write epoch of volume `id` at its committed length, which ends the suspicion on every
