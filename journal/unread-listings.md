@@ -6,3 +6,11 @@ Listings and DeleteObjects now share a budget of 128 MiB, of which one key may h
 actual length until it has been sent. Excess gets `SlowDown`. So one key can run 65 listings of full pages at once on a gateway.
 
 `test_unread_listings_stay_within_the_documented_memory` in `tests/test_http_requests.py` shows it. It was an expected failure before the fix.
+
+## Refused pages were encoded first
+
+That test then failed once in CI, with a growth of 257 MiB against 256. A page was charged its actual length only after it had been encoded, so each refused one still allocated 6 MB.
+The length is now measured and charged first, which costs a second pass of the serializer. `escaped_page_is_refused_before_it_is_encoded` in `listing_budget.rs` shows it, and I saw it fail without the fix.
+
+The growth right after the answers fell from 188 to 255 MiB (4 runs) to 177 to 207 MiB (7 runs). All but 130 MiB of it is free memory, which the allocator returns within about 15 s, and whose amount depends on scheduling.
+The test therefore now waits for the same bound while the pages stay unread, and also requires that their lengths fit in the key's share. Without the budget, the growth stays at 480 MiB.

@@ -1,10 +1,11 @@
 //! Bounds the memory of the responses that list keys, from their query until a client has read them.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use clast_gateway::admission::{Admission, AdmissionLimits, Permit};
-use s3s::{HttpResponse, S3Error, S3Response, S3Result, s3_error};
+use s3s::{HttpResponse, S3Error, S3Response, S3Result, s3_error, xml};
 
 use super::list::MAX_PAGE_SIZE;
 use crate::admitted::attach_permit;
@@ -26,7 +27,8 @@ pub(super) struct ListingBudget(Arc<Admission>);
 struct ListingReservation {
     access_key: Arc<str>,
     length: usize,
-    permit: Permit,
+    /// They cover `length` bytes in all.
+    permits: Vec<Permit>,
 }
 
 impl ListingBudget {
@@ -35,7 +37,7 @@ impl ListingBudget {
     }
 
     /// Runs `listing` once the share of `access_key` has room for its `page_size` entries.
-    pub(super) async fn run_listing<T>(
+    pub(super) async fn run_listing<T: xml::Serialize>(
         &self,
         access_key: Arc<str>,
         page_size: Option<i32>,
@@ -45,12 +47,15 @@ impl ListingBudget {
         let length = entry_count.min(MAX_PAGE_SIZE) * ENTRY_LENGTH;
         let permit = self.0.admit_request(&access_key, length).await;
         let permit = permit.ok_or_else(create_overload_error)?;
-        let mut response = S3Response::new(listing.await?);
-        response.extensions.insert(Arc::new(ListingReservation {
+        let mut reservation = ListingReservation {
             access_key,
             length,
-            permit,
-        }));
+            permits: vec![permit],
+        };
+        let mut response = S3Response::new(listing.await?);
+        // A document can be four times the estimate, and a refused one must not be allocated.
+        self.extend_reservation(&mut reservation, measure_document(&response.output)?)?;
+        response.extensions.insert(Arc::new(reservation));
         Ok(response)
     }
 
@@ -62,22 +67,51 @@ impl ListingBudget {
         if let Some(mut reservation) = reservation.and_then(Arc::into_inner)
             && let Some(document) = response.body().bytes()
         {
-            let mut permits = Vec::new();
-            if document.len() > reservation.length {
-                let excess_length = document.len() - reservation.length;
-                let permit = self
-                    .0
-                    .try_admit_request(&reservation.access_key, excess_length);
-                permits.push(permit.ok_or_else(create_overload_error)?);
-            } else {
-                reservation
-                    .permit
-                    .release_bytes(reservation.length - document.len());
-            }
-            permits.push(reservation.permit);
-            *response.body_mut() = attach_permit(document, permits).into();
+            self.extend_reservation(&mut reservation, document.len())?;
+            // Only an estimate can be too long, and the first permit is for that.
+            reservation.permits[0].release_bytes(reservation.length - document.len());
+            *response.body_mut() = attach_permit(document, reservation.permits).into();
         }
         Ok(response)
+    }
+
+    /// Makes `reservation` cover at least `length` bytes, or fails without waiting.
+    fn extend_reservation(
+        &self,
+        reservation: &mut ListingReservation,
+        length: usize,
+    ) -> S3Result<()> {
+        if length > reservation.length {
+            let excess_length = length - reservation.length;
+            let permit = (self.0).try_admit_request(&reservation.access_key, excess_length);
+            reservation
+                .permits
+                .push(permit.ok_or_else(create_overload_error)?);
+            reservation.length = length;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the length of the XML document that s3s makes of `output`.
+fn measure_document(output: &impl xml::Serialize) -> S3Result<usize> {
+    let mut counter = ByteCounter(0);
+    let mut serializer = xml::Serializer::new(&mut counter);
+    let result = (serializer.decl()).and_then(|()| output.serialize(&mut serializer));
+    result.map_err(S3Error::internal_error)?;
+    Ok(counter.0)
+}
+
+struct ByteCounter(usize);
+
+impl io::Write for ByteCounter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0 += bytes.len();
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -86,4 +120,34 @@ fn create_overload_error() -> S3Error {
         SlowDown,
         "the gateway has too many listings in progress or unread"
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use s3s::{S3ErrorCode, dto};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn escaped_page_is_refused_before_it_is_encoded() {
+        let object = dto::Object {
+            key: Some("'".repeat(1024)),
+            ..Default::default()
+        };
+        let page = dto::ListObjectsV2Output {
+            contents: Some(vec![object; MAX_PAGE_SIZE]),
+            ..Default::default()
+        };
+        let budget = ListingBudget::new();
+        let list_page = || budget.run_listing("key".into(), None, async { Ok(page.clone()) });
+        // Each document has 6.2 MB.
+        let mut responses = Vec::new();
+        for _ in 0..16 {
+            responses.push(list_page().await.unwrap());
+        }
+        let error = list_page().await.err().expect("the share is full");
+        assert_eq!(*error.code(), S3ErrorCode::SlowDown);
+        responses.pop();
+        assert!(list_page().await.is_ok());
+    }
 }
