@@ -8,3 +8,4 @@ current version, so the degraded one was the key's copy again. The new copy stay
 From format 18, a gateway's publication names the addresses of the copy that it replaces, and changes nothing if another copy is recorded. The backfill and the replacement of shared copies still record theirs unconditionally.
 
 Test: `delayed_publication_does_not_reinstate_a_replaced_copy`, seen to fail without the condition.
+The open case has `known_issue_delayed_command_does_not_reinstate_a_shared_copy`, which is expected to fail.

@@ -40,3 +40,28 @@ async fn shared_chunk_lists_all_its_keys_in_one_page_until_each_has_another_copy
     publish_state(client, &states[2]).await;
     assert_eq!(list_keys().await, names[3..]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the replaced copy is recorded again")]
+async fn known_issue_delayed_command_does_not_reinstate_a_shared_copy() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    let state = publish_state(
+        client,
+        &reserve_key(client, build_write("key", [1, 2])).await,
+    )
+    .await;
+    let name = state.manifest.get_name();
+    let shard = client.compute_shard(BUCKET, &name.key);
+    for offset in [200, 201, 200] {
+        let keys = vec![(name.clone(), state.get_version())];
+        let result = client.record_shared_copy(shard, build_chunks([offset])[0], keys);
+        result.await.unwrap();
+    }
+    let recorded = client.get_key_state(name).await.unwrap().unwrap();
+    assert_eq!(
+        recorded.copy_chunks,
+        build_chunks([201]),
+        "the replaced copy is recorded again"
+    );
+}
