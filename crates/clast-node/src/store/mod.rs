@@ -9,6 +9,7 @@ mod deallocation;
 mod directory;
 pub(crate) mod disk;
 pub(crate) mod disk_list;
+mod duplicates;
 mod entry;
 mod error;
 pub mod header;

@@ -9,6 +9,7 @@ use clast_protocol::{SlotError, SlotSummary};
 
 use super::condition::Condition;
 use super::directory::DataDirectory;
+use super::duplicates::{merge_initial_file, merge_returned_file};
 use super::{SlotFile, Store};
 
 /// What the volume table requires of a slot file.
@@ -89,6 +90,15 @@ impl SlotTable {
         (self.absent.iter()).filter_map(move |(&id, slot)| (slot.is_lost == is_lost).then_some(id))
     }
 
+    /// Adds a file that was found on a disk. If another disk has one of its slot, `merge` chooses.
+    fn add_file(&mut self, slot: Arc<SlotFile>, merge: fn(&mut Arc<SlotFile>, Arc<SlotFile>)) {
+        self.absent.remove(&slot.id());
+        match self.files.entry(slot.id()) {
+            Entry::Occupied(entry) => merge(entry.into_mut(), slot),
+            Entry::Vacant(entry) => _ = entry.insert(slot),
+        }
+    }
+
     fn check_presence(&self, id: SlotFileId) -> Result<(), SlotError> {
         match self.absent.get(&id) {
             None => Ok(()),
@@ -135,19 +145,12 @@ impl Store {
         }
     }
 
-    /// Adds a file that was found before the restart check. Of two copies, the more advanced one wins.
+    /// Adds a file that was found before the restart check.
     pub(super) fn add_initial_file(&self, slot: Arc<SlotFile>) {
-        let get_progress = |slot: &SlotFile| (slot.get_write_epoch(), slot.length());
-        let SlotTable { files, absent, .. } = &mut *self.slots.write();
-        absent.remove(&slot.id());
-        let other = files.get(&slot.id());
-        if other.is_none_or(|other| get_progress(other) < get_progress(&slot)) {
-            files.insert(slot.id(), slot);
-        }
+        self.slots.write().add_file(slot, merge_initial_file);
     }
 
-    /// Adds a file of a disk that has returned, after the restart check that it missed (I7). A copy
-    /// that is already served stays in use.
+    /// Adds a file of a disk that has returned, after the restart check that it missed (I7).
     pub(super) async fn add_returned_file(&self, slot: Arc<SlotFile>) {
         if !self.slots.read().is_checked {
             return self.add_initial_file(slot);
@@ -164,9 +167,7 @@ impl Store {
             // A concurrent restart check may have changed the requirement.
             let mut table = self.slots.write();
             if get_absent(&table) == absent {
-                table.absent.remove(&slot.id());
-                table.files.entry(slot.id()).or_insert(slot);
-                return;
+                return table.add_file(slot, merge_returned_file);
             }
         }
     }
