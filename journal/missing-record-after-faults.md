@@ -1,10 +1,26 @@
-# A slot lacked a record at the end of two fault schedules
+# A slot seemed to lack a record at the end of three fault schedules
 
-**Open, and not diagnosed.** The fault harness found it in seeds 10,122 and 10,135 of `86c82d4`, on an overloaded 32-core machine. For 60 s after the cluster had healed, one active slot had no
-record at one offset: slot 5 at offset 226,816 after `LostAllGroups`, and slot 6 at offset 0 after `UndecodableRecord`. No client got a wrong answer.
+The fault harness reported seeds 10,122, 10,135 and 10,174 of `86c82d4`, on an overloaded 32-core machine. No client got a wrong answer. The slot files were not kept and the schedules
+depend on timing, so the causes below are inferred from the logs and the code, and were not reproduced in a cluster.
 
-In the first, the offset is both the end of a released range and the length at an earlier repair. In the second, a scrub had just reported no damage, and an earlier transfer of that volume had met a stalled disk.
-So the harness may have read another file than the node serves. The slot files were not kept. No test shows it.
+## Two files of one slot: seeds 10,135 and 10,174
 
-Seed 10,174 failed because a gateway called the data safe while a slot's file was on a dead disk. That volume was empty when the disk died, and was opened again afterwards, so the node had probably
-created the same file on another disk. The harness takes the first disk that has a file's name. A stale, empty file of that kind would also explain seed 10,135. Not checked: which of two such files a node serves after a restart.
+In both, the holder of that slot had restarted with a dead disk early in the run, and had not reported the slot as lost. The file of a volume without records is then created again on another disk.
+The harness took the first disk that had the file's name, so it saw an empty file, or one on the dead disk. It now takes the highest write epoch and length, as the node does.
+
+Code review of the node found that it never serves committed records from the outdated file, and never deletes the other one for it. But it kept the outdated file for good. After a restart without the disk of the
+complete file, it reported the slot as lost, and ignored that file when its disk returned, even for repairs. Now it deletes an outdated file without records when it sees both, and a returning file replaces
+an invalid one for audits and repairs. An outdated file with uncommitted records stays, and can still cause one needless repair.
+
+The tests are in `crates/clast-node/src/store/duplicates/tests.rs`. The three of deletion and replacement failed without the fix, which costs nothing.
+
+## A release that few holders had applied: seed 10,122
+
+That holder had no disk fault. Five nodes were killed, and 20 s later all groups were lost. The missing record was the last of its volume before that, and too short to fill a disk block.
+The recovery replaced three files whose holders had been running, so the lost history had probably released the record, and only running holders had zeroed it.
+The file in question returned after the first scan, with the expected length, and was not audited. That is the documented limit of the [scan](../docs/recovery.md#limits).
+
+The harness allowed for a missed release only if more slots than the tolerance had zeroed the record. It now does so for fewer, but only if the record precedes the recovery, is entirely zero or intact in every slot,
+and is neither a key's only manifest copy nor a chunk of a key's latest manifest. A scrub must then make every file complete, as before.
+
+Both changes of the harness have a test in `crates/clast-harness/src/faults/storage/tests.rs`, which failed without them.

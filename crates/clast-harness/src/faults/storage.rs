@@ -2,6 +2,8 @@
 //! code with the node's.
 
 use std::collections::HashSet;
+use std::fs::File;
+use std::io::Read;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -14,6 +16,7 @@ use rand::seq::SliceRandom;
 use walkdir::WalkDir;
 
 use super::manifest_copies::ManifestCopies;
+use super::record_scanner::Address;
 use super::reports::{Transfer, Volume};
 use super::shim::{DISK_COUNT, Machine};
 
@@ -25,8 +28,10 @@ const MANIFEST_COPY_KIND: u8 = 2;
 const MAX_ENUMERATED_SLOT_COUNT: usize = 16;
 /// Volume epochs from this one on follow a recovery of the `cluster` group.
 const FIRST_RECOVERED_EPOCH: u64 = 1 << 40;
+const WRITE_EPOCHS_PER_RECOVERY: u64 = 1 << 22;
+const HEADER_WRITE_EPOCH_OFFSET: usize = 14;
 
-/// A record of a recovered volume that more slots have zeroed than failures can explain.
+/// A record of a recovered volume that slots have zeroed, as after a release in the lost history.
 #[derive(Debug, thiserror::Error)]
 #[error("offset {offset}: {slot_count} slots have zeroed a record that is not released")]
 pub(super) struct MissedRelease {
@@ -35,22 +40,23 @@ pub(super) struct MissedRelease {
 }
 
 impl Volume {
+    /// Returns the path of the file of slot `index`. A disk that has failed can keep an earlier file of that
+    /// name, so it is the one with the highest write epoch and length.
     pub fn get_slot_path(&self, cluster_directory: &Path, index: usize) -> PathBuf {
         let slot = &self.slots[index];
         let machine = Machine::new(cluster_directory, &slot.node);
         let name = format!("volumes/{}-{index}-{}.slot", self.id, slot.generation);
-        let has_file = |&disk: &usize| {
+        let get_progress = |&disk: &usize| {
             let directories = [
                 machine.get_disk_directory(disk),
                 machine.get_unmounted_directory(disk),
             ];
             directories
                 .iter()
-                .any(|directory| directory.join(&name).exists())
+                .find_map(|directory| read_progress(&directory.join(&name)))
         };
-        machine
-            .get_disk_directory((0..DISK_COUNT).find(has_file).unwrap_or(0))
-            .join(name)
+        let disk = (0..DISK_COUNT).rev().max_by_key(get_progress);
+        machine.get_disk_directory(disk.unwrap_or(0)).join(name)
     }
 
     pub fn has_records(&self) -> bool {
@@ -208,6 +214,12 @@ impl Volume {
                 offset += RECORD_ALIGNMENT;
                 continue;
             }
+            if let Some(address) = self.find_partial_release(profile, &records, offset) {
+                missed_release.get_or_insert(MissedRelease { offset, slot_count });
+                copies.add_zeroed_record(address);
+                offset = address.get_range(profile).end as usize;
+                continue;
+            }
             let (chunk, length) = decode_records(profile, &matrix, &plan, &records)
                 .with_context(|| format!("offset {offset}"))?;
             let mut address = &records[0][16..];
@@ -218,9 +230,9 @@ impl Volume {
             let write_epoch = address.get_u32_le();
             ensure!(
                 write_epoch >= previous_write_epoch
-                    && files
-                        .iter()
-                        .all(|file| (&file[14..]).get_u32_le() >= write_epoch),
+                    && files.iter().all(
+                        |file| (&file[HEADER_WRITE_EPOCH_OFFSET..]).get_u32_le() >= write_epoch
+                    ),
                 "write epoch {write_epoch} at offset {offset} is below the previous record's or above a header's"
             );
             if is_manifest_copy(records[0]) {
@@ -232,6 +244,46 @@ impl Volume {
         }
         missed_release.map_or(Ok(()), |error| Err(error.into()))
     }
+
+    /// Returns the address of the record at `offset`, with which `records` start, if it precedes the last
+    /// recovery of `cluster`, some slots have zeroed all of it, and it is intact in all the others.
+    fn find_partial_release(
+        &self,
+        profile: Profile,
+        records: &[&[u8]],
+        offset: usize,
+    ) -> Option<Address> {
+        let address = records
+            .iter()
+            .find_map(|record| Address::from_header(record))?;
+        let recovery_epoch = u64::from(address.write_epoch) / WRITE_EPOCHS_PER_RECOVERY;
+        if (address.volume, address.offset) != (self.id, offset as u64)
+            || recovery_epoch >= self.epoch / FIRST_RECOVERED_EPOCH
+        {
+            return None;
+        }
+        let (length, mut is_zeroed) = (address.get_range(profile).end as usize - offset, false);
+        for record in records {
+            let record = record.get(..length)?;
+            if record.iter().all(|&byte| byte == 0) {
+                is_zeroed = true;
+            } else if !has_valid_checksum(record) {
+                return None;
+            }
+        }
+        is_zeroed.then_some(address)
+    }
+}
+
+/// Returns the write epoch and the length of the slot file at `path`, if it exists.
+fn read_progress(path: &Path) -> Option<(u32, u64)> {
+    let (length, mut header) = (
+        path.metadata().ok()?.len(),
+        [0; HEADER_WRITE_EPOCH_OFFSET + 4],
+    );
+    let reading = File::open(path).and_then(|mut file| file.read_exact(&mut header));
+    let write_epoch = reading.map_or(0, |()| (&header[HEADER_WRITE_EPOCH_OFFSET..]).get_u32_le());
+    Some((write_epoch, length))
 }
 
 /// Checks I1.
@@ -374,3 +426,6 @@ fn decode_records(
     );
     Ok((chunk, length))
 }
+
+#[cfg(test)]
+mod tests;
