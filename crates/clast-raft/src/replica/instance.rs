@@ -12,15 +12,17 @@ use openraft::raft::{
 };
 use openraft::{Config, Instant as _, RaftMetrics, Snapshot, SnapshotPolicy};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use super::Replica;
 use super::network::{Failures, Network};
 use super::read_barrier::ReadBarrier;
+use super::reelection::start_reelections;
 use crate::protocol::{
     Campaign, InstallSnapshot, InstanceReport, LogSummary, Refusal, RequestVote, SnapshotChunk,
 };
 use crate::storage::{Severity, SnapshotReceiver, StateStore, Store};
-use crate::types::{LogId, Members, ReplicaId, TypeConfig, collect_voters};
+use crate::types::{LogId, Members, ReplicaId, TypeConfig, Vote, collect_voters};
 
 const HEARTBEAT_INTERVAL_MS: u64 = 750;
 const MIN_ELECTION_TIMEOUT_MS: u64 = 1000;
@@ -47,6 +49,8 @@ pub(crate) struct Instance {
     pub(super) best_log_id: Option<LogId>,
     /// The start, the last message from a leader, or the last observation of leading with a quorum.
     leader_seen_at: Mutex<Instant>,
+    /// The vote of the last candidate to which a leader had transferred the group.
+    pub(super) successor_vote: Mutex<Option<Vote>>,
     pub store: Arc<Store>,
     snapshot_receiver: tokio::sync::Mutex<Option<SnapshotReceiver>>,
 }
@@ -56,7 +60,7 @@ impl Instance {
         replica: &Replica,
         id: ReplicaId,
         best_log_id: Option<LogId>,
-    ) -> Result<Self, Refusal> {
+    ) -> Result<Arc<Self>, Refusal> {
         let config = Config {
             cluster_name: replica.group.to_string(),
             heartbeat_interval: HEARTBEAT_INTERVAL_MS,
@@ -71,12 +75,14 @@ impl Instance {
             ..Config::default()
         };
         let failures = Arc::<Failures>::default();
+        let (rejections, rejection_receiver) = watch::channel(());
         let network = Network {
             group: replica.group,
             peers: replica.peers.clone(),
             store: replica.store.clone(),
             failures: failures.clone(),
             deliveries: Arc::default(),
+            rejections,
         };
         let raft = Raft::new(
             id,
@@ -91,7 +97,7 @@ impl Instance {
         raft.with_raft_state(|_| ())
             .await
             .map_err(Refusal::from_transient)?;
-        let instance = Self {
+        let instance = Arc::new(Self {
             id,
             nonce: rand::random(),
             read_barrier: ReadBarrier::start(raft.clone()),
@@ -100,10 +106,15 @@ impl Instance {
             failures,
             best_log_id,
             leader_seen_at: Mutex::new(Instant::now()),
+            successor_vote: Mutex::default(),
             store: replica.store.clone(),
             snapshot_receiver: tokio::sync::Mutex::default(),
-        };
+        });
         instance.update_election_switch();
+        tokio::spawn(start_reelections(
+            Arc::downgrade(&instance),
+            rejection_receiver,
+        ));
         Ok(instance)
     }
 
@@ -217,6 +228,9 @@ impl Instance {
             request,
             is_pre_vote,
         } = message;
+        if request.leadership_transfer_from.is_some() {
+            *self.successor_vote.lock() = Some(request.vote);
+        }
         self.check_candidate_log(request.last_log_id)?;
         let response = if is_pre_vote {
             self.raft.pre_vote(request).await
@@ -289,7 +303,7 @@ impl Instance {
     }
 
     /// A candidate votes for itself, so the cold-start rule applies to its own log too.
-    fn check_candidacy(&self) -> Result<(), Refusal> {
+    pub(super) fn check_candidacy(&self) -> Result<(), Refusal> {
         if (self.store.is_damaged() || self.store.activity.is_slow())
             && self.leader_seen_at.lock().elapsed() < DAMAGED_ELECTION_DELAY
         {

@@ -13,6 +13,7 @@ mod instance;
 mod members;
 mod network;
 mod read_barrier;
+mod reelection;
 mod restore;
 #[cfg(test)]
 mod tests;
@@ -269,7 +270,7 @@ impl Replica {
         best_log_id: Option<LogId>,
     ) -> Result<(), Refusal> {
         let instance = Instance::start(self, id, best_log_id).await?;
-        *self.instance.write() = Some(Arc::new(instance));
+        *self.instance.write() = Some(instance);
         Ok(())
     }
 

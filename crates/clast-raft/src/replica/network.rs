@@ -11,12 +11,13 @@ use futures::stream::BoxStream;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, stream_append_sequential};
 use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use super::append_stream::{AppendStream, Deliveries, Follower};
 use crate::GroupId;
@@ -49,6 +50,8 @@ pub(super) struct Network {
     pub store: Arc<Store>,
     pub failures: Arc<Failures>,
     pub deliveries: Arc<Deliveries>,
+    /// Changes whenever a member answers an append with a higher, uncommitted vote.
+    pub rejections: watch::Sender<()>,
 }
 
 impl RaftNetworkFactory<TypeConfig> for Network {
@@ -176,10 +179,12 @@ impl RaftNetworkV2<TypeConfig> for MemberClient {
         } else {
             MESSAGE_TIMEOUT
         };
-        Ok(self
-            .send_message(request, timeout)
-            .await?
-            .map_err(Into::into))
+        let result = self.send_message(request, timeout).await?;
+        let result: AppendResult<TypeConfig> = result.map_err(Into::into);
+        if matches!(result, Err(AppendError::HigherVote(vote)) if !vote.committed) {
+            self.network.rejections.send_replace(());
+        }
+        Ok(result)
     }
 
     fn stream_append<'s, S>(
