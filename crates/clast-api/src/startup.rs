@@ -16,10 +16,11 @@ use s3s::{
 use crate::admin::response::{convert_response, create_text_response, encode_report};
 use crate::router::Endpoint;
 use crate::s3::guard::prepare_request;
-use crate::s3::{Domains, ErrorContext};
+use crate::s3::{Domains, ErrorContext, verify_signature_v2};
 use crate::{admin, fdsn};
 
 pub(crate) struct StartupRouter {
+    status_route: StatusRoute,
     status_service: S3Service,
 }
 
@@ -28,8 +29,9 @@ impl StartupRouter {
         let route = StatusRoute(monitor);
         let mut builder = S3ServiceBuilder::new(route.clone());
         builder.set_auth(route.clone());
-        builder.set_route(route);
+        builder.set_route(route.clone());
         Self {
+            status_route: route,
             status_service: builder.build(),
         }
     }
@@ -64,6 +66,7 @@ impl StartupRouter {
         domains: &Domains,
     ) -> S3Result<HttpResponse> {
         prepare_request(&mut request, domains)?;
+        let request = verify_signature_v2(request, domains, &self.status_route).await?;
         let response = self.status_service.call(request.map(|_| Body::empty()));
         response.await.map_err(|_| create_refusal())
     }

@@ -67,7 +67,7 @@ impl Domains {
         names.map(str::to_owned).collect()
     }
 
-    fn find_bucket(&self, host: &str) -> Option<String> {
+    pub(super) fn find_bucket(&self, host: &str) -> Option<String> {
         let host = normalize_host(host);
         let prefixes = self
             .0

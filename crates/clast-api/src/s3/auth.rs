@@ -123,6 +123,7 @@ async fn authorize_operation(
     Ok(())
 }
 
+#[derive(Clone)]
 pub(super) struct Authorizer {
     gateway: Arc<Gateway>,
 }

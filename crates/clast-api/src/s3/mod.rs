@@ -27,6 +27,7 @@ mod multipart;
 mod operations;
 mod put;
 mod routes;
+mod signature_v2;
 mod tagging;
 mod unsupported;
 mod utf8_headers;
@@ -51,6 +52,7 @@ pub(crate) use self::error_document::ErrorContext;
 use self::listing_budget::ListingBudget;
 use self::operations::Operations;
 use self::routes::CustomRoutes;
+pub(crate) use self::signature_v2::verify_signature_v2;
 use crate::request_body::BodyMonitor;
 
 /// A completion that lists 10,000 parts with SHA-512 checksums takes under 3 MiB.
@@ -60,6 +62,7 @@ const MAX_XML_BODY_LENGTH: usize = 4 << 20;
 #[derive(Clone)]
 pub(crate) struct SignedService {
     service: S3Service,
+    authorizer: Authorizer,
     listings: ListingBudget,
     pub(crate) domains: Domains,
 }
@@ -97,6 +100,7 @@ impl SignedService {
         });
         Self {
             service: builder.build(),
+            authorizer: Authorizer::new(gateway),
             listings,
             domains,
         }
@@ -125,6 +129,7 @@ impl SignedService {
     }
 
     async fn run_operation(&self, request: HttpRequest) -> S3Result<HttpResponse> {
+        let request = verify_signature_v2(request, &self.domains, &self.authorizer).await?;
         let monitor = request.extensions().get::<Arc<BodyMonitor>>().cloned();
         let result = call_service(&self.service, request).await;
         if let Some(error) = monitor.and_then(|monitor| monitor.get_violation()) {
