@@ -4,6 +4,8 @@ import itertools
 import os
 import shutil
 import signal
+import subprocess
+from contextlib import suppress
 
 from support.cluster import wait_until
 from support.processes import get_pid
@@ -24,10 +26,22 @@ def create_backup(cluster, directory) -> None:
         os.kill(pid, signal.SIGSTOP)
     try:
         for name in NODE_NAMES:
-            shutil.copytree(get_raft_directory(cluster, name), directory / name)
+            # `shutil.copytree` would fill the holes of the journals, 64 MiB for each replica.
+            source = get_raft_directory(cluster, name)
+            subprocess.run(["cp", "-a", "--sparse=always", source, directory / name], check=True)
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
+
+    # A long pause causes elections, and leaves nodes listed as down until their next probe.
+    def has_resumed() -> bool:
+        with suppress(subprocess.CalledProcessError):
+            status = cluster.get_report("status")
+            has_leaders = all(group["leader"] for group in status["raft_groups"])
+            return has_leaders and status["nodes_down"] == 0
+        return False
+
+    wait_until(has_resumed, "every node is up and every group has a leader")
 
 
 def restore_backup(cluster, directory) -> None:
