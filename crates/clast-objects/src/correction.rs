@@ -284,7 +284,8 @@ impl Objects {
                 .exclusion
                 .history
                 .iter()
-                .map(|correction| correction.time);
+                .map(|correction| correction.time)
+                .chain(new.exclusion.delays.values().copied());
             let min_time = correction_times.fold(new.manifest.created_at, Timestamp::max);
             let metadata = &self.cluster.metadata;
             let check = metadata.check_supersession_time(&old_name, Timestamp::now());
@@ -343,7 +344,7 @@ impl Objects {
     }
 
     /// Publishes `state`, and gives its key a later version. Returns false if the key has been
-    /// corrected since `state`.
+    /// corrected or published late since `state`.
     ///
     /// A version that another request has reserved serves too, so supersessions by one file do not compete.
     async fn raise_revision(&self, state: KeyState) -> Result<bool, ObjectError> {
@@ -359,6 +360,7 @@ impl Objects {
         }
         Ok(state.get_version() != version
             && state.exclusion.history == exclusion.history
+            && state.exclusion.delays == exclusion.delays
             && !state.exclusion.is_excluded)
     }
 
