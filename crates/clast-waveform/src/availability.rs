@@ -73,10 +73,10 @@ impl Waveforms {
             }
         }
         if has_wider_margin {
-            let max_margin = margins.values().copied().fold(0.0, f64::max);
             drop((channels, available));
             search.permit.reuse_memory();
-            channels = self.find_channels(search, max_margin).await?;
+            channels =
+                (self.find_channels_within_margins(search, INITIAL_MARGIN, &margins)).await?;
             available = self.load_spans(search, &mut channels, &margins).await?;
         }
         let mut span_count = 0;

@@ -5,6 +5,11 @@
 /// The FDSN band codes of rates below 1 Hz, and those that imply no rate.
 const SLOW_BAND_CODES: &str = "AIOPQRTUVWXY";
 
+/// Returns whether the channel code or pattern `code` starts with one of [`SLOW_BAND_CODES`].
+pub(crate) fn has_slow_band(code: &str) -> bool {
+    code.starts_with(|band| SLOW_BAND_CODES.contains(band))
+}
+
 /// Returns patterns for the channel codes that match `pattern` and have one of [`SLOW_BAND_CODES`].
 pub(crate) fn restrict_to_slow_bands(pattern: &str) -> Vec<String> {
     let prepend_codes = |suffix: &str| {
@@ -18,7 +23,7 @@ pub(crate) fn restrict_to_slow_bands(pattern: &str) -> Vec<String> {
         patterns
     } else if let Some(suffix) = pattern.strip_prefix('?') {
         prepend_codes(suffix)
-    } else if pattern.starts_with(|code| SLOW_BAND_CODES.contains(code)) {
+    } else if has_slow_band(pattern) {
         vec![pattern.to_owned()]
     } else {
         Vec::new()

@@ -246,8 +246,7 @@ impl Waveforms {
     ) -> Result<(Vec<ChannelPlan>, PlannedFiles), WaveformError> {
         let mut margins = BTreeMap::new();
         loop {
-            let max_margin = margins.values().copied().fold(0.0, f64::max);
-            let mut channels = self.find_channels(search, max_margin).await?;
+            let mut channels = (self.find_channels_within_margins(search, 0.0, &margins)).await?;
             let get_margin = |channel: &Channel| margins.get(channel).copied().unwrap_or(0.0);
             for (channel, found) in &mut channels {
                 found.retain_near_sources(get_margin(channel));

@@ -14,7 +14,7 @@ use clast_rpc::encoding::decode;
 use futures::FutureExt;
 
 use crate::attachment::{RowFields, RowValue};
-use crate::bands::restrict_to_slow_bands;
+use crate::bands::{has_slow_band, restrict_to_slow_bands};
 use crate::{QueryPermit, WaveformError, Waveforms};
 
 const MAX_ROW_COUNT: usize = 200_000;
@@ -263,6 +263,29 @@ impl Waveforms {
         margin: f64,
     ) -> Result<BTreeMap<Channel, ChannelMatch>, WaveformError> {
         self.find_channels_by_band(search, margin, margin).await
+    }
+
+    /// Like [`Self::find_channels`] with at least `min_margin`, and for a channel in `margins` at least
+    /// its own. A slow channel does not multiply the rows of the fast ones.
+    pub(crate) async fn find_channels_within_margins(
+        &self,
+        search: &Search,
+        min_margin: f64,
+        margins: &BTreeMap<Channel, f64>,
+    ) -> Result<BTreeMap<Channel, ChannelMatch>, WaveformError> {
+        let (mut fast_margin, mut max_margin) = (min_margin, min_margin);
+        for (channel, &margin) in margins {
+            max_margin = max_margin.max(margin);
+            if !has_slow_band(channel.get_codes()[3]) {
+                fast_margin = fast_margin.max(margin);
+            }
+        }
+        // The selectors may have too many wildcards to be divided by band.
+        if max_margin > fast_margin && search.build_slow_selectors().is_err() {
+            fast_margin = max_margin;
+        }
+        self.find_channels_by_band(search, fast_margin, max_margin)
+            .await
     }
 
     /// Like [`Self::find_channels`], but the channels of slow bands get the wider `slow_margin`.
