@@ -46,6 +46,16 @@ def test_unrelated_file_with_the_name_of_a_version_stays_served(archive, directo
     assert "holds a version of another file" in result.stderr
 
 
+def test_versions_of_an_unrelated_former_successor_stay_served(archive, directory):
+    directory.put_version(1)
+    directory.put_version(2, "day#2", "ZZZ")
+    directory.correct_keys("supersede", "day", "day#2")
+    directory.correct_keys("include", "day")
+    for seed in [3, 5]:
+        unrelated = directory.put_version(seed, "day#2", "ZZZ")
+        assert directory.put_version(seed + 1) + unrelated == archive.fetch_records()
+
+
 def test_unchanged_file_keeps_manual_corrections(archive, directory):
     first, second = directory.put_version(1), directory.put_version(2)
     directory.correct_keys("include", "day")

@@ -5,6 +5,7 @@
 //! overlapping samples. Releases before the tag can have left one that equals the local file.
 
 use std::collections::{BTreeMap, HashSet};
+use std::iter::successors;
 use std::path::PathBuf;
 
 use anyhow::{anyhow, bail, ensure};
@@ -129,6 +130,22 @@ impl Versions<'_> {
             && (version.is_included() || numbers.is_empty())
             && !is_rollback_target
             && !self.confirmed_keys.contains(key)
+    }
+
+    /// Returns whether `version` is an undisputed `KEY` or `KEY#N`, or replaces one. The successors of a
+    /// disputed key are the versions of what may be another file.
+    fn has_undisputed_origin(&self, version: &Version) -> bool {
+        let mut origins = (self.entries.iter()).filter(|origin| {
+            self.parse_number(&origin.url.key).is_some() && !self.is_disputed(origin)
+        });
+        !self.is_disputed(version)
+            && origins.any(|origin| {
+                successors(Some(origin), |last| {
+                    self.find_version(last.get_successor()?)
+                })
+                .take(self.entries.len())
+                .any(|successor| successor.url.key == version.url.key)
+            })
     }
 
     fn is_untagged(&self, version: &Version) -> bool {
@@ -317,7 +334,7 @@ impl Versions<'_> {
         let mut urls = Vec::new();
         for version @ Version { url, state, .. } in &self.entries {
             if state.superseded_by.is_none()
-                && !self.is_disputed(version)
+                && self.has_undisputed_origin(version)
                 && !self.has_path(&url.key, key)
                 && !self.has_path(key, &url.key)
                 && !self.is_later_branch(&url.key, key)
