@@ -145,7 +145,7 @@ mod tests {
         for _ in 0..16 {
             responses.push(list_page().await.unwrap());
         }
-        let error = list_page().await.err().expect("the share is full");
+        let error = list_page().await.map(drop).unwrap_err();
         assert_eq!(*error.code(), S3ErrorCode::SlowDown);
         responses.pop();
         assert!(list_page().await.is_ok());
