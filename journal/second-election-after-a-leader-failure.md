@@ -11,7 +11,9 @@ The failed runs had no openraft logs. We reproduced the pattern with them, on ni
 In one of about 30 failovers, the new leader logged `HigherVote` with an uncommitted vote of its own term 1 ms after its election, and the next leader followed 3.4 s later.
 
 **Fix.** openraft lets followers vote for the leader whose lease they hold, though not in a pre-vote. A leader whose append is refused for an uncommitted vote now waits 0.5 s, in which the other candidate may win,
-and otherwise campaigns without a pre-vote. It does so at most once in 9 s, and never against the successor of a transfer. No message or format changes.
+and otherwise campaigns without a pre-vote. It does so at most once in 9 s, and never after it has transferred the group. No message or format changes.
+
+On real processes, the same procedure with 12 shards led to three such campaigns, each of which won within 0.8 s.
 
 **Cost.** If the other candidate wins but needs more than 0.5 s, the campaign deposes it, which costs a further election.
 

@@ -49,8 +49,8 @@ pub(crate) struct Instance {
     pub(super) best_log_id: Option<LogId>,
     /// The start, the last message from a leader, or the last observation of leading with a quorum.
     leader_seen_at: Mutex<Instant>,
-    /// The vote of the last candidate to which a leader had transferred the group.
-    pub(super) successor_vote: Mutex<Option<Vote>>,
+    /// The vote of the last leader whose successor has asked for this replica's vote.
+    pub(super) transferred_vote: Mutex<Option<Vote>>,
     pub store: Arc<Store>,
     snapshot_receiver: tokio::sync::Mutex<Option<SnapshotReceiver>>,
 }
@@ -75,14 +75,14 @@ impl Instance {
             ..Config::default()
         };
         let failures = Arc::<Failures>::default();
-        let (rejections, rejection_receiver) = watch::channel(());
+        let (rejected_vote, rejection_receiver) = watch::channel(None);
         let network = Network {
             group: replica.group,
             peers: replica.peers.clone(),
             store: replica.store.clone(),
             failures: failures.clone(),
             deliveries: Arc::default(),
-            rejections,
+            rejected_vote,
         };
         let raft = Raft::new(
             id,
@@ -106,7 +106,7 @@ impl Instance {
             failures,
             best_log_id,
             leader_seen_at: Mutex::new(Instant::now()),
-            successor_vote: Mutex::default(),
+            transferred_vote: Mutex::default(),
             store: replica.store.clone(),
             snapshot_receiver: tokio::sync::Mutex::default(),
         });
@@ -229,7 +229,7 @@ impl Instance {
             is_pre_vote,
         } = message;
         if request.leadership_transfer_from.is_some() {
-            *self.successor_vote.lock() = Some(request.vote);
+            *self.transferred_vote.lock() = request.leadership_transfer_from;
         }
         self.check_candidate_log(request.last_log_id)?;
         let response = if is_pre_vote {

@@ -50,8 +50,8 @@ pub(super) struct Network {
     pub store: Arc<Store>,
     pub failures: Arc<Failures>,
     pub deliveries: Arc<Deliveries>,
-    /// Changes whenever a member answers an append with a higher, uncommitted vote.
-    pub rejections: watch::Sender<()>,
+    /// The vote of the last append that a member answered with a higher, uncommitted vote.
+    pub rejected_vote: watch::Sender<Option<Vote>>,
 }
 
 impl RaftNetworkFactory<TypeConfig> for Network {
@@ -179,10 +179,11 @@ impl RaftNetworkV2<TypeConfig> for MemberClient {
         } else {
             MESSAGE_TIMEOUT
         };
+        let leader_vote = request.vote;
         let result = self.send_message(request, timeout).await?;
         let result: AppendResult<TypeConfig> = result.map_err(Into::into);
         if matches!(result, Err(AppendError::HigherVote(vote)) if !vote.committed) {
-            self.network.rejections.send_replace(());
+            self.network.rejected_vote.send_replace(Some(leader_vote));
         }
         Ok(result)
     }

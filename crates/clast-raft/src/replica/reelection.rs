@@ -15,22 +15,25 @@ use tokio::time::sleep;
 
 use super::{Instance, LEADER_LEASE};
 use crate::protocol::Refusal;
+use crate::types::Vote;
 
 /// The time in which the other candidate may still win.
 const REELECTION_DELAY: Duration = Duration::from_millis(500);
 /// Keeps two voters whose elections exceed `REELECTION_DELAY` from deposing each other forever.
 const MIN_REELECTION_INTERVAL: Duration = LEADER_LEASE.saturating_mul(3);
 
-/// `rejections` changes whenever a member answers an append with a higher, uncommitted vote.
+/// `rejections` has the vote of the last append that a member answered with a higher, uncommitted vote.
 /// Runs until `instance` stops.
 pub(super) async fn start_reelections(
     instance: Weak<Instance>,
-    mut rejections: watch::Receiver<()>,
+    mut rejections: watch::Receiver<Option<Vote>>,
 ) {
     while rejections.changed().await.is_ok() {
         sleep(REELECTION_DELAY).await;
-        rejections.mark_unchanged();
-        let Some(instance) = instance.upgrade().filter(|instance| is_deposed(instance)) else {
+        let leader_vote = *rejections.borrow_and_update();
+        let Some(instance) =
+            (instance.upgrade()).filter(|instance| is_deposed(instance, leader_vote))
+        else {
             continue;
         };
         let result = start_reelection(&instance).await;
@@ -43,12 +46,12 @@ pub(super) async fn start_reelections(
     }
 }
 
-/// Whether `instance` knows only of a candidate, which is not the successor of a transfer.
-fn is_deposed(instance: &Instance) -> bool {
+/// Whether `instance` knows only of a candidate, and has not transferred its leadership of `leader_vote`.
+fn is_deposed(instance: &Instance, leader_vote: Option<Vote>) -> bool {
     let metrics = instance.get_metrics();
     metrics.state.is_follower()
         && !metrics.vote.committed
-        && *instance.successor_vote.lock() != Some(metrics.vote)
+        && *instance.transferred_vote.lock() != leader_vote
 }
 
 async fn start_reelection(instance: &Instance) -> Result<(), Refusal> {
