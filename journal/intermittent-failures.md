@@ -100,6 +100,12 @@ five absent slots do not have full rank, which the certifier does not require an
 ## A planted bug that Raft's own assertion caught first
 
 `checker_catches_a_vote_from_an_old_disk` failed in 1 of 16 runs on three overloaded cores: the voter with the old disk made `openraft` panic, and the harness reported that before any read
-had missed a key. Such a schedule says nothing about the history checker, so the test now runs another. It still requires the same violation.
+had missed a key. Such a schedule says nothing about the history checker, so the test now runs another. It still requires the same violation. The repetition at first applied to every planted bug, which an independent tester (a model) found too lax.
 
-`fresh_mode_outlives_every_original_node` has failed twice on an overloaded 8-core machine, and neither message was kept. It passed in 71 runs under load on a 32-core machine. The cause is unknown.
+`fresh_mode_outlives_every_original_node` has failed twice on an overloaded 8-core machine, and neither message was kept. It passed in 71 runs under load on a 32-core machine.
+The likely cause is [a second election](second-election-after-a-leader-failure.md).
+
+## A stop check during a change of leaders
+
+`test_health_checks_fail_while_full_metadata_disks_refuse_uploads` failed in 1 of 9 runs of the whole suite on a 32-core machine. The voters noticed their full disks one after another, so a shard changed its leader three times.
+`ok-to-stop` refused, but for the lack of a quorum. The test now requires a refusal from every call, and waits for the one that names the full disks.

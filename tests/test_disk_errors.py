@@ -158,13 +158,17 @@ def test_health_check_fails_while_most_disks_of_an_idle_shard_hang(cluster):
 
 
 def test_health_checks_fail_while_full_metadata_disks_refuse_uploads(cluster):
+    def is_stop_refused_for_space() -> bool:
+        """While full leaders step down one after another, the reason is the lack of a quorum."""
+        result = run_stop_check(cluster, "--require-writes", "node-0")
+        assert result.returncode != 0
+        return "metadata disk is full" in result.stdout + result.stderr
+
     for name in NODE_NAMES:
         cluster.set_faults(name, {"metadata_free_size": 0})
     try:
         wait_until(lambda: "are full" in get_health_error(cluster), "/health names the cause")
-        result = run_stop_check(cluster, "--require-writes", "node-0")
-        assert result.returncode != 0
-        assert "metadata disk is full" in result.stdout + result.stderr
+        wait_until(is_stop_refused_for_space, "ok-to-stop names the cause")
         assert "are full" in cluster.get_report("status")["write_error"]
 
         leader = cluster.get_report("status")["raft_groups"][1]["leader"]

@@ -85,8 +85,12 @@ fn verify_bug_is_caught(bug: &'static str, kind: FaultKind, expected: ViolationK
         println!("{bug} after {:?}: {}", outcome.counts.faults, failure.0);
         failure
     });
-    // A planted bug that breaks Raft's own invariants can end a schedule before any client observes it.
-    let is_raft_panic = |text: String| text.contains("panicked at") && text.contains("/openraft-");
+    // Only this bug breaks Raft's own invariants, which can end a schedule before any client observes it.
+    let is_raft_panic = |text: String| {
+        bug == "bug_vote_from_old_disk"
+            && text.contains("panicked at")
+            && text.contains("/openraft-")
+    };
     let (error, log_directory) = failures
         .find(|(error, _)| !is_raft_panic(error.to_string()))
         .expect("Raft panicked in every schedule");
