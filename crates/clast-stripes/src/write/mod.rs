@@ -13,6 +13,7 @@ mod appender;
 mod body;
 mod committer;
 mod content;
+mod full_volumes;
 mod index;
 mod md5;
 mod memory;

@@ -25,6 +25,7 @@ use clast_runtime::worker::TaskGroup;
 use parking_lot::Mutex;
 
 use super::appender::{Appender, HolderError};
+use super::full_volumes::FullVolumes;
 use super::probe::{find_silent_sites, probe_nodes};
 use super::volume_task::can_append_chunk;
 
@@ -34,13 +35,6 @@ const SUSPECT_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// How long new volumes wait for a slow holder, after no volume could be opened without it.
 const SLOW_HOLDER_PERIOD: Duration = Duration::from_mins(5);
-
-/// How long a volume with a slot on a full disk is not reopened. Its holder may have other disks, and
-/// then still reports free space.
-const FULL_DISK_PERIOD: Duration = Duration::from_hours(24);
-
-/// Bounds the volumes that one node can make a gateway abandon in that period.
-const MAX_FULL_VOLUMES_PER_NODE: usize = 16;
 
 /// A starting cluster is taken as complete when no node has come up for this long.
 const STARTUP_QUIET_PERIOD: Duration = Duration::from_secs(5);
@@ -121,8 +115,7 @@ pub struct Opener {
     pub(super) slow_nodes: FailureTimes,
     /// The slow nodes without which no volume could be opened.
     required_nodes: FailureTimes,
-    /// The holder that refused an append to each volume for lack of space, and when.
-    full_volumes: Mutex<HashMap<VolumeId, (NodeId, Instant)>>,
+    full_volumes: Mutex<FullVolumes>,
     /// When the check of each volume's tail last failed, for example because a shard is unavailable.
     unchecked_volumes: Mutex<HashMap<VolumeId, Instant>>,
     /// Volumes between their opening and their confirmed seal.
@@ -173,14 +166,9 @@ impl Opener {
     }
 
     pub(super) fn record_full_disk(&self, volume: VolumeId, node: NodeId) {
-        let mut volumes = self.full_volumes.lock();
-        let count = volumes
-            .values()
-            .filter(|(holder, _)| *holder == node)
-            .count();
-        if count < MAX_FULL_VOLUMES_PER_NODE {
-            volumes.insert(volume, (node, Instant::now()));
-        }
+        let view = self.cluster.get_view();
+        let newest_volume = (view.archive_volumes().next_back()).map_or(volume, |newest| newest.id);
+        (self.full_volumes.lock()).record_refusal(volume, node, newest_volume, Instant::now());
     }
 
     /// Reopens or creates a volume. The caller must pass it to [`Self::seal_volume`] after use.
@@ -272,7 +260,7 @@ impl Opener {
         (self.unchecked_volumes.lock()).retain(|_, time| time.elapsed() < SUSPICION_PERIOD);
         // No suspicion expires within the loop, which could otherwise probe the same nodes forever.
         self.suspects.remove_expired_failures(SUSPICION_PERIOD);
-        (self.full_volumes.lock()).retain(|_, (_, time)| time.elapsed() < FULL_DISK_PERIOD);
+        (self.full_volumes.lock()).remove_expired_refusals(Instant::now());
         let mut silent_sites = BTreeSet::new();
         loop {
             let view = self.cluster.get_view();
@@ -424,7 +412,7 @@ impl Opener {
                 !volume.id.is_staging()
                     && view.security().has_current_tag_key(volume.id)
                     && !volume.is_unreconciled()
-                    && !self.full_volumes.lock().contains_key(&volume.id)
+                    && !self.full_volumes.lock().contains(volume.id)
             })
     }
 
