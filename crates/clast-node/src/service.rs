@@ -283,7 +283,7 @@ impl StorageNode {
     async fn open_slot(&self, request: OpenSlot) -> Result<(), SlotError> {
         self.check_history(request.history)?;
         let slot = match request.length {
-            0 => self.get_store()?.get_or_insert_slot(request.slot_file)?,
+            0 => self.get_store()?.get_or_insert_slot(request.slot_file, 0)?,
             _ => self.get_slot(request.slot_file)?,
         };
         slot.open_write_epoch(
@@ -352,7 +352,8 @@ impl StorageNode {
     }
 
     async fn begin_transfer(&self, request: BeginTransfer) -> Result<(), SlotError> {
-        let slot = self.get_store()?.get_or_insert_slot(request.slot_file)?;
+        let slot =
+            (self.get_store()?).get_or_insert_slot(request.slot_file, request.committed_length)?;
         let (profile, volume) = (self.get_profile(), request.slot_file.volume);
         let validator = RecordValidator::for_span(profile, volume, &request.row, &request.span);
         #[cfg(feature = "fault-injection")]

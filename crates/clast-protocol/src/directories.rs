@@ -16,6 +16,9 @@ pub struct DirectoryReport {
     pub queue_delay: Duration,
     pub capacity_bytes: u64,
     pub free_bytes: u64,
+    /// The part of `free_bytes` that slot files may take. `None` if the disk gets no new file, or its node is older.
+    #[serde(default)]
+    pub usable_bytes: Option<u64>,
 }
 
 /// Takes whatever is at `directory` into use as a sound disk. The error is a sentence.

@@ -15,6 +15,7 @@ use clast_planner::repair::{Newcomer, RepairSchedule, Target};
 use clast_planner::{RangeSet, SlotIndex, Timestamp, Volume, VolumeId};
 
 use super::failures::{MAX_INTERRUPTION_COUNT, NewcomerHistory};
+use super::full_disks::needs_other_disk;
 use super::omission::{Omissions, has_restored_nothing};
 use super::planning::{has_new_damage, is_plan_obsolete};
 use super::transfer::run_transfers;
@@ -53,6 +54,15 @@ impl Coordinator {
                     RepairError::PlanObsolete
                     | RepairError::Metadata(MetadataError::Rejected(Rejection::Conflict)),
                 ) => history.record_interruption(),
+                Err(error @ RepairError::NoNewcomer { .. }) => {
+                    let (view, failed) = (self.cluster.get_view(), &history.failed_newcomers);
+                    if let Some(volume) = view.get_volume(id)
+                        && needs_other_disk(&self.cluster, view.topology(), volume, failed).await
+                    {
+                        self.abort_transfers(volume).await?;
+                    }
+                    return Err(error);
+                }
                 result => return result,
             }
             self.cluster.refresh_view().await?;

@@ -19,6 +19,7 @@
 //! | `transfer`, `span` | One group: stream and audit its slots span by span |
 //! | `omission` | The ranges that a transfer cannot produce |
 //! | `diagnosis`, `failures` | Find the cause of a failed span, and exclude it from plans |
+//! | `full_disks` | Start a transfer again if its newcomer has room only on another disk |
 //! | `silence`, `stalls` | Avoid helpers that have stopped answering, or that delay a transfer |
 //! | `undecodable` | Mark undecodable ranges to which nothing refers |
 //! | `collector` | Delete slot files that can never be current again |
@@ -31,6 +32,7 @@ mod coordinator;
 mod diagnosis;
 mod downtime;
 mod failures;
+mod full_disks;
 mod metrics;
 mod omission;
 mod planning;

@@ -225,14 +225,18 @@ impl Store {
             .filter(|directory| directory.check_usable().is_ok())
     }
 
-    /// Draws a directory in proportion to its free space. Always taking the emptiest one would put
-    /// all files that are created together, and then grow together, on one disk.
-    fn choose_directory(&self) -> Option<Arc<DataDirectory>> {
+    /// Draws a directory with room for `length` bytes in proportion to its free space. Always taking the
+    /// emptiest one would put all files that are created together, and then grow together, on one disk.
+    fn choose_directory(&self, length: u64) -> Option<Arc<DataDirectory>> {
         let mut directories = Vec::from_iter(self.iter_usable_directories());
         directories.retain(|directory| directory.queue().get_health().state < DiskState::Stalled);
-        let get_weight = |directory: &Arc<DataDirectory>| directory.get_usable_bytes() + 1;
-        let choice = directories.choose_weighted(&mut rand::rng(), get_weight);
-        choice.ok().cloned()
+        let add_size = |directory: Arc<DataDirectory>| (directory.get_usable_bytes(), directory);
+        let mut candidates = Vec::from_iter(directories.into_iter().map(add_size));
+        // If none has room, the file may still fit on the emptiest, because released ranges are holes.
+        let min_size = length.min(candidates.iter().map(|&(size, _)| size).max()?);
+        candidates.retain(|&(size, _)| size >= min_size);
+        let choice = candidates.choose_weighted(&mut rand::rng(), |&(size, _)| size + 1);
+        choice.ok().map(|(_, directory)| Arc::clone(directory))
     }
 }
 
@@ -253,6 +257,33 @@ fn store_activation(entries: &[DirectoryEntry], update: &StampUpdate) {
             Ok((true, _)) | Err(RecvTimeoutError::Disconnected) => return,
             Ok((false, target)) => pending.retain(|directory| !Arc::ptr_eq(directory, &target)),
             Err(RecvTimeoutError::Timeout) => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clast_authority::Authority;
+    use clast_codec::Profile;
+    use clast_rpc::Role;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn new_file_gets_a_directory_with_room_for_it_or_else_the_emptiest() {
+        let root = tempfile::tempdir().unwrap();
+        let authority = Authority::generate(Profile::SMALL, 1).unwrap();
+        let bundle = authority.issue(Role::Node, "node", "site").unwrap();
+        let paths = ["small", "large"].map(|name| root.path().join(name));
+        let store = Store::new(&bundle, &paths).unwrap();
+        store.open_empty_directories().await.unwrap();
+        for (directory, size) in store.list_open_directories().iter().zip([1000, 1001]) {
+            directory.set_metadata_reserve(directory.get_usable_bytes() - size);
+        }
+        for (length, expected) in [(1000, &paths[..]), (1001, &paths[1..]), (2000, &paths[1..])] {
+            let draw_path = |_| store.choose_directory(length).unwrap().path().to_owned();
+            let chosen_paths = std::collections::BTreeSet::from_iter((0..100).map(draw_path));
+            assert_eq!(chosen_paths, expected.iter().cloned().collect());
         }
     }
 }

@@ -148,6 +148,7 @@ impl DataDirectory {
             queue_delay: health.queue_delay,
             capacity_bytes: self.capacity_bytes(),
             free_bytes: self.free_bytes(),
+            usable_bytes: self.is_serving().then(|| self.get_usable_bytes()),
         }
     }
 }

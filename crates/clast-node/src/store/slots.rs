@@ -188,14 +188,20 @@ impl Store {
         slot.cloned().ok_or(SlotError::NotFound)
     }
 
-    /// Returns the entry for `id`. A new entry has a directory but no file yet.
-    pub fn get_or_insert_slot(&self, id: SlotFileId) -> Result<Arc<SlotFile>, SlotError> {
+    /// Returns the entry for `id`. A new entry has no file yet, and a directory for `expected_length` bytes.
+    pub fn get_or_insert_slot(
+        &self,
+        id: SlotFileId,
+        expected_length: u64,
+    ) -> Result<Arc<SlotFile>, SlotError> {
         let mut table = self.slots.write();
         table.check_presence(id)?;
         Ok(Arc::clone(match table.files.entry(id) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let directory = self.choose_directory().ok_or(SlotError::DiskStalled)?;
+                let directory = self
+                    .choose_directory(expected_length)
+                    .ok_or(SlotError::DiskStalled)?;
                 let context = Arc::clone(&self.context);
                 entry.insert(Arc::new(SlotFile::new(id, directory, context)))
             }
