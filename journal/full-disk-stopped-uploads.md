@@ -8,4 +8,4 @@ because a volume with room is preferred to a new one.
 The limit now applies only to volumes that were created in the hour after the node's first refusal. So a lying node can make a gateway abandon 16 volumes an hour instead of 16 a day, and each is used again after a day.
 A gateway still tries each affected volume once, so uploads are delayed meanwhile.
 
-`node_rules_out_every_earlier_volume_but_few_new_ones` tests the rule.
+`node_rules_out_every_earlier_volume_but_few_new_ones` tests the rule, and failed when the limit applied to every volume.
