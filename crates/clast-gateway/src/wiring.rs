@@ -10,7 +10,8 @@ use clast_metadata::ClusterView;
 use clast_objects::{HolderMonitor, Objects};
 use clast_recovery::{
     HistoryChecker, RestrictionSender, VolumeFinalizer, WaitReasons, check_volume_marks,
-    create_mark_sender, create_reconciler, create_withdrawal_collector,
+    create_mark_sender, create_reconciler, create_revocation_collector,
+    create_withdrawal_collector,
 };
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
@@ -168,6 +169,7 @@ pub(crate) fn start_gateway(
     workers.extend([
         restrictions.create_worker(),
         create_withdrawal_collector(cluster.clone()),
+        create_revocation_collector(cluster.clone()),
         Worker::new(lease_keeper.maintain_leases()),
         Worker::new(maintain_connections(cluster.clone())),
         Worker::new(activate_when_supported(cluster.clone())),

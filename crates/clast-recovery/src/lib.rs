@@ -82,6 +82,7 @@ pub use self::report::{GroupPlan, Losses, ObjectName, RecoveryPlan, RecoveryRepo
 pub use self::restriction_delivery::RestrictionSender;
 use self::restrictions::Restrictions;
 pub use self::restrictions::create_withdrawal_collector;
+pub use self::revocations::create_revocation_collector;
 pub use self::rollback::HistoryChecker;
 use self::rollback::{TailAction, examine_tails};
 pub use self::volume_marks::{check_volume_marks, create_mark_sender};
