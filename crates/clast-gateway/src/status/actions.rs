@@ -166,7 +166,8 @@ fn advise_on_nodes(
                 }
                 NodeAction::RestartFormerHolder => format!(
                     "Restart {names} with the same disks, which may have fragments that repair \
-                 could not restore."
+                 could not restore. If the disks are destroyed, `clast volume release-unreferenced \
+                 --all` ends the wait for the ranges that no file uses."
                 ),
                 NodeAction::RestartHolder if is_blocked => {
                     format!("Restart {names} if possible, because repair is blocked.")

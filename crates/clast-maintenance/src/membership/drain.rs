@@ -138,13 +138,15 @@ impl MembershipCommands {
         let (profile, checked_view, checked_nodes) = (cluster.profile, view.clone(), nodes.clone());
         let check = move || check_change(profile, &checked_view, checked_nodes, membership);
         let evacuations = run_blocking(check).await?;
-        if !request.dry_run && membership == Membership::Removing {
-            for (volume, holders) in list_abandoned_holders(profile, &view, &nodes) {
-                let loss = view.get_acknowledged_loss(volume);
-                (cluster.metadata.abandon_holders(volume, loss, holders)).await?;
-            }
-        }
         if !request.dry_run {
+            for volume in view.list_acknowledged_volumes() {
+                let loss = view.get_acknowledged_loss(volume);
+                let holders = list_abandoned_holders(profile, &view, volume, &nodes, membership);
+                (cluster
+                    .metadata
+                    .replace_abandoned_nodes(volume, loss, holders))
+                .await?;
+            }
             (cluster
                 .metadata
                 .change_membership(&ids, membership, &remaining_nodes))
@@ -166,21 +168,27 @@ impl MembershipCommands {
     }
 }
 
-/// Returns, by volume, those `nodes` whose removal [`check_change`] accepts only because a loss is acknowledged.
+/// Returns the abandoned holders of volume `id` once `nodes` have `membership`. Of `nodes`, these are the ones
+/// whose removal [`check_change`] accepts only because a loss is acknowledged.
 fn list_abandoned_holders(
     profile: Profile,
     view: &ClusterView,
+    id: VolumeId,
     nodes: &[Node],
-) -> Vec<(VolumeId, Vec<NodeId>)> {
-    let volumes =
-        (view.list_acknowledged_volumes().into_iter()).filter_map(|id| view.get_volume(id));
-    let holders = volumes.map(|volume| {
-        let nodes = nodes.iter().filter(|node| {
+    membership: Membership,
+) -> BTreeSet<NodeId> {
+    let mut holders = view.get_acknowledged_loss(id).abandoned_nodes;
+    for node in nodes {
+        let is_needed = view.get_volume(id).is_some_and(|volume| {
             holds_needed_fragments(profile, view.topology(), volume, &RangeSet::default(), node)
         });
-        (volume.id, Vec::from_iter(nodes.map(|node| node.id)))
-    });
-    holders.filter(|(_, nodes)| !nodes.is_empty()).collect()
+        if membership == Membership::Removing && is_needed {
+            holders.insert(node.id);
+        } else if node.membership != Membership::Removed {
+            holders.remove(&node.id);
+        }
+    }
+    holders
 }
 
 fn check_change(

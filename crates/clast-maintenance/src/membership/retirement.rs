@@ -74,6 +74,8 @@ async fn retire_node(
     node: Node,
     retirements: Counter,
 ) {
+    #[cfg(feature = "fault-injection")]
+    clast_objects::faults::wait_while_set("pause_retirement").await;
     let mut examined_files = Vec::new();
     if node.membership == Membership::Removing {
         let start_time = Instant::now();

@@ -1,5 +1,7 @@
 //! Calls about findings, quarantine, losses and the scrub.
 
+use std::collections::BTreeSet;
+
 use clast_planner::{NodeId, RangeSet, VolumeId};
 
 use super::{MetadataClient, Result, Transport};
@@ -47,17 +49,21 @@ impl<T: Transport> MetadataClient<T> {
             .await
     }
 
-    /// Adds `nodes` to the [`AcknowledgedLoss::abandoned_nodes`] of `volume`, if its entry is still `current`.
-    pub async fn abandon_holders(
+    /// Makes `nodes` the [`AcknowledgedLoss::abandoned_nodes`] of `volume`, if its entry is still `current`.
+    /// Logs nothing if they equal those of `current`.
+    pub async fn replace_abandoned_nodes(
         &self,
         volume: VolumeId,
         current: AcknowledgedLoss,
-        nodes: Vec<NodeId>,
+        nodes: BTreeSet<NodeId>,
     ) -> Result<()> {
+        if nodes == current.abandoned_nodes {
+            return Ok(());
+        }
         self.require_format(clast_rpc::FormatVersion::V18)?;
         let mut loss = current;
         loss.revision += 1;
-        loss.abandoned_nodes.extend(nodes);
+        loss.abandoned_nodes = nodes;
         self.propose_to_cluster(ReplaceAcknowledgedLoss { volume, loss })
             .await
     }

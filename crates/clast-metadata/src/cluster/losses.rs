@@ -21,7 +21,7 @@ pub struct AcknowledgedLoss {
     pub ranges: RangeSet,
     /// Counts the changes of the other fields.
     pub revision: u64,
-    /// The holders that were down when their removal was requested, after the last addition to `ranges`.
+    /// The holders that were down when their pending removal was last requested, after the last addition to `ranges`.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub abandoned_nodes: BTreeSet<NodeId>,
 }

@@ -530,6 +530,38 @@ async fn destroyed_holders_can_be_removed_once_the_loss_is_acknowledged() {
 }
 
 #[tokio::test]
+async fn a_cancelled_removal_gives_up_no_retained_file() {
+    let (fixture, original) = start_with_undecodable_record("fresh", "kill", |_, _| ()).await;
+    let (cluster, holder) = (&fixture.cluster, original.slots[0].node.as_str());
+    for gateway in ["gateway-0", "gateway-1"] {
+        cluster.set_fault(gateway, "pause_retirement", true);
+    }
+    let count_retained_files = async || {
+        let status: StatusReport = cluster.get_report("status", &[]).await;
+        let node = status.nodes.iter().find(|node| node.name == holder);
+        node.expect("the holder is not removed").retained_file_count
+    };
+    fixture.acknowledge_loss("0");
+    cluster.run_command(&["cluster", "remove", holder]);
+    wait_until("the removal gives up the retained file", async || {
+        count_retained_files().await == 0
+    })
+    .await;
+
+    cluster.run_command(&["cluster", "activate", holder]);
+    wait_until("the retained file is needed again", async || {
+        count_retained_files().await > 0
+    })
+    .await;
+    wait_until("status says how to end the wait for it", async || {
+        let status: StatusReport = cluster.get_report("status", &[]).await;
+        (status.verdict.actions.iter())
+            .any(|action| action.contains("ends the wait for the ranges"))
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn an_acknowledgement_does_not_finish_the_removal_of_a_stopped_holder() {
     let (fixture, original) = start_cluster("systematic").await;
     let (cluster, holder) = (&fixture.cluster, original.slots[0].node.as_str());
