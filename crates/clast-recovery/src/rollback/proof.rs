@@ -1,6 +1,6 @@
 //! Finds what slot files have and no history that led to the current metadata can have written.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use clast_codec::Profile;
@@ -171,7 +171,7 @@ impl SlotFileSurvey {
         (view.archive_volumes())
             .filter(|volume| is_selected(volume.id) && !volume.is_unreconciled())
             .map(|volume| self.get_tail(view, volume))
-            .filter(|tail| tail.files.len() >= profile.symbol_count())
+            .filter(|tail| tail.iter_all_files().count() >= profile.symbol_count())
             .collect()
     }
 
@@ -182,7 +182,27 @@ impl SlotFileSurvey {
             let node = view.topology().get_node(slot.node)?;
             (header.length > volume.committed_length).then_some((node, *header))
         }));
-        Tail { volume, files }
+        // A header is only its node's claim, so each node adds at most one file, its longest.
+        let mut replacements = BTreeMap::<NodeId, SlotHeader>::new();
+        if !files.is_empty() {
+            for (&(node, _), &header) in &self.headers {
+                let get_rank = |header: &SlotHeader| (header.length, header.slot_file.generation);
+                if is_replacement_with_tail(volume, node, &header)
+                    && (replacements.get(&node))
+                        .is_none_or(|other| get_rank(other) < get_rank(&header))
+                {
+                    replacements.insert(node, header);
+                }
+            }
+        }
+        let replacements = (replacements.into_iter())
+            .filter_map(|(node, header)| Some((view.topology().get_node(node)?, header)))
+            .collect();
+        Tail {
+            volume,
+            files,
+            replacements,
+        }
     }
 
     /// Compares the headers and the manifest copies in `tails` with `view`, and with each shard that is
@@ -233,6 +253,17 @@ fn find_required_holder(volume: &Volume, file: SlotFileId) -> Option<NodeId> {
         && volume.committed_length > 0
         && (slot.state, slot.generation) == (SlotState::Active, file.generation);
     is_required.then_some(slot.node)
+}
+
+/// Returns whether the file of `node` has a tail of `volume`, and is neither a slot of it nor superseded by one.
+fn is_replacement_with_tail(volume: &Volume, node: NodeId, header: &SlotHeader) -> bool {
+    let file = header.slot_file;
+    file.volume == volume.id
+        && header.length > volume.committed_length
+        && (volume.slots.get(file.slot.as_usize())).is_some_and(|slot| {
+            file.generation >= slot.generation
+                && (node, file.generation) != (slot.node, slot.generation)
+        })
 }
 
 fn has_unissued_number(view: &ClusterView, header: &SlotHeader) -> bool {

@@ -1,5 +1,6 @@
 //! Examines and keeps the records that slot files have beyond the committed length of their volume.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use clast_objects::ManifestAssembler;
 use clast_planner::{Node, NodeId, RangeSet, SlotFileId, Volume};
 use clast_protocol::fragment::{Fragment, FragmentBasis};
 use clast_protocol::record::{ChunkIdentity, ChunkKind};
-use clast_protocol::{AuditReport, IoClass, Read, SlotHeader};
+use clast_protocol::{IoClass, Read, SlotHeader};
 use clast_rpc::{FormatVersion, Payload};
 use clast_runtime::audit::{AuditError, AuditSubject, audit_batch, get_batch_length};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
@@ -26,8 +27,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The part of a volume's files that follows its committed length.
 pub(super) struct Tail<'a> {
     pub volume: &'a Volume,
-    /// The listed files that have such a part.
+    /// The listed slots that have such a part.
     pub files: Vec<(&'a Node, SlotHeader)>,
+    /// Other files that have it, with which a lost history may have replaced slots. Their rows are unknown.
+    pub replacements: Vec<(&'a Node, SlotHeader)>,
 }
 
 /// What the manifest copies in a [`Tail`] show.
@@ -40,6 +43,10 @@ pub(super) enum TailVerdict {
 }
 
 impl Tail<'_> {
+    pub(super) fn iter_all_files(&self) -> impl Iterator<Item = &(&Node, SlotHeader)> {
+        self.files.iter().chain(&self.replacements)
+    }
+
     /// Compares the manifest copies in the tail with `view`, and with their shards unless those are
     /// among `closed_shards`.
     pub(super) async fn examine_copies(
@@ -49,12 +56,15 @@ impl Tail<'_> {
         closed_shards: &BTreeSet<u32>,
     ) -> Result<TailVerdict, MetadataError> {
         let mut assembler = ManifestAssembler::new(cluster.keys.manifest_mac);
-        let mut range = self.get_common_range(cluster.profile.symbol_count());
+        let mut range = self.get_common_range(1);
+        let decodable_length =
+            find_common_length(self.iter_all_files(), cluster.profile.symbol_count());
+        range.end = range.end.min(decodable_length);
         let mut verdict = TailVerdict::Consistent;
         while !range.is_empty() {
-            let report = self.list_records(cluster, range.clone()).await?;
-            range.start = report.end;
-            for record in report.records {
+            let (records, end) = self.list_records(cluster, range.clone()).await?;
+            range.start = end;
+            for record in records {
                 if record.kind != ChunkKind::ManifestCopy {
                     continue;
                 }
@@ -81,18 +91,18 @@ impl Tail<'_> {
         Ok(verdict)
     }
 
-    /// Returns whether the longest files, of which there must be one, have a manifest copy in the tail or
-    /// fail their audit.
+    /// Returns whether the files, of which there must be one, have a manifest copy in the tail or fail
+    /// their audit.
     pub(super) async fn may_have_copy(&self, cluster: &ClusterHandle) -> bool {
         let mut range = self.get_common_range(1);
         while !range.is_empty() {
-            let Ok(report) = self.list_records(cluster, range.clone()).await else {
+            let Ok((records, end)) = self.list_records(cluster, range.clone()).await else {
                 return true;
             };
-            if (report.records.iter()).any(|record| record.kind == ChunkKind::ManifestCopy) {
+            if (records.iter()).any(|record| record.kind == ChunkKind::ManifestCopy) {
                 return true;
             }
-            range.start = report.end;
+            range.start = end;
         }
         false
     }
@@ -177,42 +187,66 @@ impl Tail<'_> {
 
     /// Returns the part of the tail that at least `file_count` files cover.
     fn get_common_range(&self, file_count: usize) -> Range<u64> {
-        let mut lengths = Vec::from_iter(self.files.iter().map(|(_, header)| header.length));
-        lengths.sort_unstable();
-        self.volume.committed_length..lengths.into_iter().nth_back(file_count - 1).unwrap_or(0)
+        self.volume.committed_length..find_common_length(self.files.iter(), file_count)
     }
 
-    /// Audits a prefix of `range` in one file after another, until one proves a record there or more
-    /// than the tolerance have none.
+    /// Returns the records in a prefix of `range`, and the end of that prefix. Audits one file after
+    /// another, until every offset has a proven record or more files than the tolerance lack one.
     async fn list_records(
         &self,
         cluster: &ClusterHandle,
         range: Range<u64>,
-    ) -> Result<AuditReport, MetadataError> {
-        let id = self.volume.id;
-        let mut result = Err(MetadataError::Unavailable(format!(
-            "no holder of volume {id} answered the audit of range {range:?}"
-        )));
-        let (batch_length, mut empty_count) = (get_batch_length(cluster.profile), 0);
-        for (node, header) in &self.files {
+    ) -> Result<(Vec<ChunkIdentity>, u64), MetadataError> {
+        let profile = cluster.profile;
+        let mut files = Vec::from_iter(
+            self.files
+                .iter()
+                .filter(|(_, header)| header.length > range.start),
+        );
+        files.sort_by_key(|(_, header)| Reverse(header.length.min(range.end)));
+        let (mut records, mut proven) = (BTreeMap::new(), RangeSet::default());
+        let (mut end, mut answer_count, mut has_silent_holder) = (range.end, 0, false);
+        let mut is_complete = false;
+        for (node, header) in files {
             let subject = AuditSubject::for_slot(self.volume, header.slot_file.slot, node);
-            if header.length >= range.end
-                && let Ok((report, _)) = audit_batch(
-                    cluster,
-                    &subject,
-                    range.clone(),
-                    batch_length,
-                    REQUEST_TIMEOUT,
-                )
-                .await
-            {
-                if !report.records.is_empty() || empty_count == cluster.profile.tolerance() {
-                    return Ok(report);
+            let audited_range = range.start..range.end.min(header.length);
+            let audit = audit_batch(
+                cluster,
+                &subject,
+                audited_range,
+                get_batch_length(profile),
+                REQUEST_TIMEOUT,
+            );
+            let report = match audit.await {
+                Ok((report, _)) => report,
+                Err(error) => {
+                    has_silent_holder |= matches!(error, AuditError::Call(_));
+                    continue;
                 }
-                (result, empty_count) = (Ok(report), empty_count + 1);
+            };
+            (end, answer_count) = (end.min(report.end), answer_count + 1);
+            for record in report.records {
+                proven.insert(get_record_range(profile, record.address));
+                records.entry(record.address.offset).or_insert(record);
+            }
+            is_complete = proven.covers(&(range.start..end)) || answer_count > profile.tolerance();
+            if is_complete {
+                break;
             }
         }
-        result
+        if !is_complete && (answer_count == 0 || has_silent_holder) {
+            return Err(MetadataError::Unavailable(format!(
+                "too few holders of volume {} answered the audit of range {range:?}",
+                self.volume.id
+            )));
+        }
+        records.retain(|&offset, _| offset < end);
+        // A damaged range can end inside a record that another file has proven.
+        let record_ends = records
+            .values()
+            .map(|record| get_record_range(profile, record.address).end);
+        let end = record_ends.fold(end, u64::max);
+        Ok((records.into_values().collect(), end))
     }
 
     /// Decodes the chunk of `record`, or returns `None` if the files have too few of its fragments.
@@ -227,7 +261,8 @@ impl Tail<'_> {
             &self.volume.matrix,
         );
         let mut reads = FuturesUnordered::new();
-        for (node, header) in &self.files {
+        for (position, (node, header)) in self.iter_all_files().enumerate() {
+            let is_replacement = position >= self.files.len();
             if header.length < range.end {
                 continue;
             }
@@ -240,22 +275,28 @@ impl Tail<'_> {
             };
             reads.push(async move {
                 let call = (cluster.rpc).call(&peer, &request, Payload::empty(), REQUEST_TIMEOUT);
-                (request.slot_file.slot.as_usize(), call.await)
+                (
+                    request.slot_file.slot.as_usize(),
+                    is_replacement,
+                    call.await,
+                )
             });
         }
         let (mut basis, mut possible_rows) = (None, Vec::new());
-        while let Some((index, result)) = reads.next().await {
+        while let Some((index, is_replacement, result)) = reads.next().await {
             let Ok((_, bytes)) = result else {
                 possible_rows.push(index);
                 continue;
             };
-            let row = matrix.row(index);
             if let Ok(fragment) = Fragment::parse_record(cluster.profile, &bytes)
                 && fragment.record().identity() == record
-                && fragment.record().coefficients() == row
+                && let row = fragment.record().coefficients()
+                && let has_known_row = row == matrix.row(index)
+                // Zero payloads and tags are valid for the zero row.
+                && (has_known_row || (is_replacement && row.iter().any(|&weight| weight != 0)))
                 && cluster.has_valid_tag(fragment.record(), row)
             {
-                possible_rows.push(index);
+                possible_rows.extend(has_known_row.then_some(index));
                 let basis = basis.get_or_insert_with(|| FragmentBasis::new(fragment.clone()));
                 if basis.insert_fragment(fragment).is_ok()
                     && basis.records().len() == cluster.profile.symbol_count()
@@ -272,6 +313,16 @@ impl Tail<'_> {
         }
         Ok(None)
     }
+}
+
+/// Returns the greatest length that at least `file_count` of `files` have, or 0.
+fn find_common_length<'a>(
+    files: impl Iterator<Item = &'a (&'a Node, SlotHeader)>,
+    file_count: usize,
+) -> u64 {
+    let mut lengths = Vec::from_iter(files.map(|(_, header)| header.length));
+    lengths.sort_unstable();
+    lengths.into_iter().nth_back(file_count - 1).unwrap_or(0)
 }
 
 /// Returns the parts of `range` in which `subject` proves records, or `None` if an audit gets no answer.
