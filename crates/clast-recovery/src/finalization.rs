@@ -3,11 +3,12 @@
 //! No process can decide that: a recovery may not know the absent holders, and an unmounted disk
 //! looks like a replaced one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::{ClusterView, MetadataError};
-use clast_planner::{Node, VolumeId};
+use clast_planner::{Membership, Node, VolumeId};
 use clast_protocol::Probe;
 use clast_rpc::{CallError, Payload};
 use clast_runtime::certifier::Certifier;
@@ -44,6 +45,11 @@ pub enum FinalizationError {
     /// A node that is up may have more files.
     #[error("node {0} is up but did not list its slot files; try again")]
     UnlistedNode(String),
+    /// A listed file may make more of the volume decodable.
+    #[error(
+        "node {0} did not answer the audit of its slot file; try again, or stop that node if its disk has failed"
+    )]
+    UnauditedNode(String),
     /// Manifest copies may have been missed.
     #[error("a decodable range of volume {0} could not be read; try again")]
     UnreadRange(VolumeId),
@@ -78,21 +84,19 @@ impl VolumeFinalizer {
         if !request.accept_data_loss {
             return Err(FinalizationError::Unconfirmed(id));
         }
-        let nodes = Vec::from_iter(iter_live_nodes(view.topology()));
+        let nodes = self.list_running_nodes(&view).await;
         if !is_unreconciled {
             // Holders that have returned since the last check may make the tail decodable.
             let checker = HistoryChecker {
                 cluster: Arc::clone(cluster),
                 history: self.history.clone(),
             };
-            if let Some(name) = self.find_starting_holder(&view, id).await {
-                return Err(FinalizationError::UnlistedNode(name));
-            }
             let ids = Vec::from_iter(nodes.iter().map(|node| node.id));
             let silent_ids = checker.check_holders(&view, &ids, Some(id)).await?;
             if let Some(node) = nodes.iter().find(|node| silent_ids.contains(&node.id)) {
                 return Err(FinalizationError::UnlistedNode(node.name.clone()));
             }
+            self.check_new_nodes(&nodes).await?;
             return Ok(self.discard_tail(id).await?);
         }
         let listing = list_slot_files(cluster, nodes.clone(), &|other| other == id).await;
@@ -100,11 +104,16 @@ impl VolumeFinalizer {
             return Err(FinalizationError::UnlistedNode(node.name.clone()));
         }
         let evidence = &mut collect_evidence(cluster, &view, id, &listing).await;
+        if let Some(node) = (nodes.iter()).find(|node| evidence.unaudited_nodes.contains(&node.id))
+        {
+            return Err(FinalizationError::UnauditedNode(node.name.clone()));
+        }
         let adoption = commit_and_scan(cluster, &self.certifier, &self.reader, &listing, evidence);
         if let Some((reconciled, scan)) = adoption.await? {
             if scan.has_unread_range {
                 return Err(FinalizationError::UnreadRange(id));
             }
+            self.check_new_nodes(&nodes).await?;
             finish_reconciliation(cluster, &reconciled.volume).await?;
             tracing::warn!(volume = %id, "finalized a volume without its missing slot files");
             // The operator has confirmed that the absent nodes cannot return with a proof.
@@ -117,19 +126,35 @@ impl VolumeFinalizer {
         Ok(())
     }
 
-    /// Returns the name of a holder of volume `id` that is listed as down, but answers.
-    async fn find_starting_holder(&self, view: &ClusterView, id: VolumeId) -> Option<String> {
-        let slots = view.get_volume(id)?.slots.iter();
-        let holders = slots.filter_map(|slot| view.topology().get_node(slot.node));
-        let probe_holder = |node: &Node| {
-            let (peer, name) = (get_peer(node), node.name.clone());
-            async move {
-                let call = (self.cluster.rpc).call(&peer, &Probe, Payload::empty(), PROBE_TIMEOUT);
-                matches!(call.await, Ok(_) | Err(CallError::Remote(_))).then_some(name)
+    /// Returns the nodes that are up, and those that are listed as down but answer, as a starting node does.
+    async fn list_running_nodes<'a>(&self, view: &'a ClusterView) -> Vec<&'a Node> {
+        let mut probes = Vec::new();
+        for node in view.topology().nodes() {
+            // The placeholder of an unknown holder has no address.
+            if node.membership != Membership::Removed && !node.address.ip().is_unspecified() {
+                probes.push(async move {
+                    (node.is_up() || self.probe_node(node).await).then_some(node)
+                });
             }
-        };
-        let probes = Vec::from_iter(holders.filter(|node| !node.is_up()).map(probe_holder));
-        join_all(probes).await.into_iter().flatten().next()
+        }
+        join_all(probes).await.into_iter().flatten().collect()
+    }
+
+    /// Returns whether `node` answers.
+    async fn probe_node(&self, node: &Node) -> bool {
+        let peer = get_peer(node);
+        let call = (self.cluster.rpc).call(&peer, &Probe, Payload::empty(), PROBE_TIMEOUT);
+        matches!(call.await, Ok(_) | Err(CallError::Remote(_)))
+    }
+
+    /// Fails if a node other than `listed_nodes` has come up during the audits.
+    async fn check_new_nodes(&self, listed_nodes: &[&Node]) -> Result<(), FinalizationError> {
+        let view = self.cluster.refresh_view().await?;
+        let listed_ids = BTreeSet::from_iter(listed_nodes.iter().map(|node| node.id));
+        let new_node = iter_live_nodes(view.topology()).find(|node| !listed_ids.contains(&node.id));
+        new_node.map_or(Ok(()), |node| {
+            Err(FinalizationError::UnlistedNode(node.name.clone()))
+        })
     }
 
     /// Ends the write epoch of volume `id` at its committed length, which ends the suspicion on every

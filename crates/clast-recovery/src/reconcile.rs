@@ -55,7 +55,9 @@ pub(crate) struct Evidence {
     pub listed_nodes: Arc<BTreeSet<NodeId>>,
     /// The files that they listed, including those whose audit failed.
     pub listed_files: BTreeSet<SlotFileId>,
-    /// The lowest generation of any file that each of them has, in any volume.
+    /// The nodes that gave no answer to the audit of a listed file, which may therefore have valid records.
+    pub unaudited_nodes: BTreeSet<NodeId>,
+    /// The lowest generation of any file that each listed node has, in any volume.
     pub oldest_generations: Arc<BTreeMap<NodeId, Generation>>,
 }
 
@@ -168,9 +170,14 @@ impl Evidence {
         }
         let open_holes = undecodable.difference(&unreferenced);
         // A retained file may have been deleted in the lost history. It stays listed, but nothing waits
-        // for it on account of a marked range that more slots lack than failures can explain.
-        let awaited_holes =
-            open_holes.difference(&coverage.explained.intersection(&volume.unreferenced));
+        // for it on account of a marked range that more slots lack than failures can explain, or of
+        // an uncommitted tail that an earlier attempt has adopted.
+        let refuted_tails = self.find_uncommitted_tails(&extents, |file| {
+            file.marks_unfinished_transfer || self.is_of_first_generations(file)
+        });
+        let awaited_holes = open_holes
+            .difference(&coverage.explained.intersection(&volume.unreferenced))
+            .difference(&refuted_tails);
         let is_settled = open_holes.is_empty()
             && self.is_first_tail_refuted(&extents, length..coverage.possible_length);
         let is_awaited =
@@ -201,10 +208,15 @@ impl Evidence {
     }
 
     /// Returns whether the volume has no entry and no decodable record, and one of its files is empty,
-    /// as after an interrupted first append. Later losses of such files must not create an entry for it.
+    /// as after an interrupted first append, or is one hole up to the volume's length, as after the release
+    /// of every record. Later losses of such files must not create an entry for it.
     pub(crate) fn is_uncommitted(&self, reconciled: &Reconciled) -> bool {
         let is_empty = |file: &VerifiedFile| {
-            file.witnessed_length == Some(0) && self.is_of_first_generations(file)
+            file.runs.is_empty()
+                && (file.witnessed_length).is_some_and(|length| {
+                    length == 0 || length >= reconciled.volume.committed_length
+                })
+                && self.is_of_first_generations(file)
         };
         self.entry.is_none() && !reconciled.is_decodable && self.files.iter().any(is_empty)
     }

@@ -19,7 +19,7 @@ use clast_protocol::{
     IoClass, ListSlotHeaders, SURVEY_WINDOW_LENGTH, SlotError, SlotHeader, SurveySlot,
 };
 use clast_rpc::{CallError, Payload};
-use clast_runtime::audit::{AUDIT_TIMEOUT, AuditSubject, audit_batch};
+use clast_runtime::audit::{AUDIT_TIMEOUT, AuditError, AuditSubject, audit_batch};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::join_all;
 use tokio::time::Instant;
@@ -102,10 +102,18 @@ pub(crate) async fn collect_evidence(
     for (node, header) in headers {
         match entry.and_then(|entry| match_entry(entry, node.id, header)) {
             Some(file) => files.push(file),
-            None => audits.push(audit_file(cluster, node, header)),
+            None => audits.push(async move { (node.id, audit_file(cluster, node, header).await) }),
         }
     }
-    files.extend(join_all(audits).await.into_iter().flatten());
+    let mut unaudited_nodes = BTreeSet::new();
+    for (node, result) in join_all(audits).await {
+        match result {
+            Ok(file) => files.extend(file),
+            // The file was deleted or truncated after the listing, or has been found to be lost.
+            Err(CallError::Remote(SlotError::NotFound | SlotError::OutOfRange { .. })) => {}
+            Err(_) => drop(unaudited_nodes.insert(node)),
+        }
+    }
     // A volume has one key, so records of an older one were forged after that key had leaked.
     let tag_key_id = files.iter().filter_map(|file| file.tag_key_id).max();
     files.retain(|file| file.tag_key_id.is_none() || file.tag_key_id == tag_key_id);
@@ -116,6 +124,7 @@ pub(crate) async fn collect_evidence(
         entry: entry.cloned(),
         template_matrix: view.template_matrix().cloned(),
         files,
+        unaudited_nodes,
         listed_nodes: listing.nodes.clone(),
         oldest_generations: listing.oldest_generations.clone(),
         listed_files: headers.iter().map(|(_, header)| header.slot_file).collect(),
@@ -134,7 +143,7 @@ pub(crate) async fn audit_matching_files(
             .find(|(node, header)| (node.id, header.slot_file) == (file.node, file.id));
         if let Some((node, header)) = listed.filter(|_| file.tag_key_id.is_none()) {
             audits.push(async move {
-                if let Some(audited) = audit_file(cluster, node, header).await {
+                if let Ok(Some(audited)) = audit_file(cluster, node, header).await {
                     // An audit can only take records away, so a node cannot add forged ones.
                     file.runs = intersect_runs(&file.runs, &audited.runs);
                     file.data_ranges = audited.data_ranges;
@@ -172,12 +181,12 @@ fn match_entry(entry: &Volume, node: NodeId, header: &SlotHeader) -> Option<Veri
     })
 }
 
-/// Asks `node` what a file holds and makes it prove that. Returns `None` if it fails to.
+/// Asks `node` what a file holds and makes it prove that. Returns `None` if its answer is invalid.
 async fn audit_file(
     cluster: &ClusterHandle,
     node: &Node,
     header: &SlotHeader,
-) -> Option<VerifiedFile> {
+) -> Result<Option<VerifiedFile>, CallError<SlotError>> {
     let (peer, slot_file) = (get_peer(node), header.slot_file);
     let mut file = VerifiedFile {
         node: node.id,
@@ -196,7 +205,7 @@ async fn audit_file(
         let call = cluster
             .rpc
             .call(&peer, &request, Payload::empty(), NODE_TIMEOUT);
-        let (survey, _) = call.await.ok()?;
+        let (survey, _) = call.await?;
         offset = survey.end.max(offset + SURVEY_WINDOW_LENGTH);
         if file.row.is_empty() {
             file.row = survey.row;
@@ -206,7 +215,7 @@ async fn audit_file(
                 || file.row.iter().all(|&weight| weight == 0)
             {
                 // Zero payloads and tags are valid for the zero row, so its audit proves nothing.
-                return None;
+                return Ok(None);
             }
             volume.write_epochs = vec![(write_epoch, 0)];
             let subject = AuditSubject {
@@ -225,7 +234,11 @@ async fn audit_file(
                     SURVEY_WINDOW_LENGTH,
                     AUDIT_TIMEOUT,
                 );
-                let (outcome, _) = audit.await.ok()?;
+                let outcome = match audit.await {
+                    Ok((outcome, _)) => outcome,
+                    Err(AuditError::Call(error)) => return Err(error),
+                    Err(_) => return Ok(None),
+                };
                 let key_id = outcome.records.first().map(|record| record.key_id);
                 file.tag_key_id = file.tag_key_id.into_iter().chain(key_id).min();
                 let data_records = (outcome.records.iter())
@@ -244,5 +257,5 @@ async fn audit_file(
                 .extend(valid.iter().map(|range| (write_epoch, range)));
         }
     }
-    Some(file)
+    Ok(Some(file))
 }

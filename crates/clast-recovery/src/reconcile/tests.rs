@@ -38,6 +38,7 @@ fn create_evidence(runs: &[(u32, Range<u64>)]) -> Evidence {
         files: files.collect(),
         listed_nodes: Arc::new(entry.iter_nodes().collect()),
         listed_files: BTreeSet::new(),
+        unaudited_nodes: BTreeSet::new(),
         oldest_generations: Arc::default(),
         entry: Some(Arc::new(entry)),
     }
@@ -221,6 +222,7 @@ fn unknown_volume_is_provisional_unless_its_files_have_full_rank() {
             files,
             listed_nodes: Arc::default(),
             listed_files: BTreeSet::new(),
+            unaudited_nodes: BTreeSet::new(),
             oldest_generations: Arc::default(),
             ..complete
         };
@@ -520,4 +522,70 @@ fn wiped_file_is_not_awaited_for_a_first_append_that_most_holders_lack() {
         assert!(reconciled.is_provisional);
         assert_eq!(reconciled.awaited_slots, awaited_slots);
     }
+}
+
+#[test]
+fn deleted_retained_file_is_not_awaited_for_an_adopted_tail_that_was_never_committed() {
+    for (short_slots, awaited_slots) in [
+        (&[1, 2, 5, 6, 7, 8][..], vec![]),
+        (&[1, 2, 6], vec![6, 7, 8]),
+    ] {
+        // The other slots of 1, 2, 5, 6, 7 and 8 have a hole at 80..100.
+        let mut evidence = create_evidence(&[(1, 0..100)]);
+        for index in [1, 2, 5, 6, 7, 8] {
+            evidence.files[index].runs[0].1.end = 80;
+        }
+        for &index in short_slots {
+            evidence.files[index].witnessed_length = Some(80);
+        }
+        let entry = Arc::make_mut(evidence.entry.as_mut().unwrap());
+        entry.unreconciled = true;
+        entry.retained_files.extend((6..9).map(|slot| RetainedFile {
+            slot: SlotIndex(slot),
+            node: NodeId(1),
+            generation: Generation(0),
+            ranges: vec![(80, 100)].into(),
+        }));
+        let reconciled = evidence.reconcile_volume().unwrap();
+        assert_eq!(list_bounds(&reconciled.holes.undecodable), [(80, 100)]);
+        assert_eq!(reconciled.awaited_slots, awaited_slots);
+    }
+}
+
+#[test]
+fn released_volume_gets_no_entry_when_some_of_its_released_files_are_lost() {
+    // A shorter file may have been replaced before the other records were appended.
+    for (released_length, expected) in [(100, true), (40, false)] {
+        let mut evidence = create_evidence(&[(1, 0..100)]);
+        evidence.entry = None;
+        evidence.files.truncate(5);
+        for index in [2, 4] {
+            evidence.files[index].runs.clear();
+            evidence.files[index].witnessed_length = Some(released_length);
+        }
+        let reconciled = evidence.reconcile_volume().unwrap();
+        assert_eq!(reconciled.volume.committed_length, 100);
+        assert_eq!(evidence.is_uncommitted(&reconciled), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the uncommitted tail is reported")]
+fn known_issue_tail_that_few_replaced_slots_lack_is_no_loss() {
+    let mut evidence = create_evidence(&[(1, 0..100)]);
+    Arc::make_mut(evidence.entry.as_mut().unwrap()).committed_length = 80;
+    for index in [1, 2, 6] {
+        let file = &mut evidence.files[index];
+        file.id.generation.0 += 20;
+        file.runs[0].1.end = 80;
+        file.witnessed_length = Some(80);
+        file.marks_unfinished_transfer = true;
+    }
+    evidence.files.truncate(7);
+    // Slots 0, 3, 4 and 5 have rank 3.
+    let reconciled = evidence.reconcile_volume().unwrap();
+    assert!(
+        reconciled.unexplained_holes.is_empty(),
+        "the uncommitted tail is reported"
+    );
 }
