@@ -284,8 +284,7 @@ impl Objects {
                 .exclusion
                 .history
                 .iter()
-                .map(|correction| correction.time)
-                .chain(new.exclusion.delays.values().copied());
+                .map(|correction| correction.time);
             let min_time = correction_times.fold(new.manifest.created_at, Timestamp::max);
             let metadata = &self.cluster.metadata;
             let check = metadata.check_supersession_time(&old_name, Timestamp::now());
@@ -344,7 +343,7 @@ impl Objects {
     }
 
     /// Publishes `state`, and gives its key a later version. Returns false if the key has been
-    /// corrected or published late since `state`.
+    /// corrected since `state`.
     ///
     /// A version that another request has reserved serves too, so supersessions by one file do not compete.
     async fn raise_revision(&self, state: KeyState) -> Result<bool, ObjectError> {
@@ -360,7 +359,6 @@ impl Objects {
         }
         Ok(state.get_version() != version
             && state.exclusion.history == exclusion.history
-            && state.exclusion.delays == exclusion.delays
             && !state.exclusion.is_excluded)
     }
 

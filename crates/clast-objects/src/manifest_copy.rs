@@ -174,13 +174,8 @@ fn encode_segments(
         .as_ref()
         .and_then(|exclusion| exclusion.withdrawal);
     let withdrawal_length = withdrawal.map_or(0, |state| encode(&("withdrawal", state)).len());
-    let delays = exclusion
-        .as_ref()
-        .map(|exclusion| &exclusion.delays)
-        .filter(|delays| !delays.is_empty());
-    let delays_length = delays.map_or(0, |delays| encode(&("delays", delays)).len());
-    let optional_length = history_length + withdrawal_length + delays_length;
-    let slices = encoded_manifest.chunks(chunk_size - SEGMENT_OVERHEAD - optional_length);
+    let slices =
+        encoded_manifest.chunks(chunk_size - SEGMENT_OVERHEAD - history_length - withdrawal_length);
     let count = slices.len();
     let encode_segment = |(index, slice)| {
         Bytes::from(encode(&ManifestSegment {
@@ -228,9 +223,6 @@ mod tests {
                 revision: u64::MAX,
                 is_withdrawn: true,
             }),
-            delays: (0..100)
-                .map(|start| (Timestamp(start), Timestamp(u64::MAX)))
-                .collect(),
         });
         let mut reassembled = Vec::new();
         for (index, encoded) in encode_segments(&manifest, exclusion, chunk_size)

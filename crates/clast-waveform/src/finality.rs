@@ -2,8 +2,7 @@
 //!
 //! An upload or correction gets its time before it is reserved, and becomes visible when it is
 //! published. A query first has the groups refuse further reservations for its time, and then fails
-//! if an earlier one is not published yet. A late publication leaves another change pending, which
-//! records the times that lacked it.
+//! if an earlier one is not published yet.
 
 use std::time::Duration;
 
@@ -75,14 +74,10 @@ impl Waveforms {
             return Ok(());
         }
         let published = metadata.get_exclusion(&name.bucket, &name.key).await?;
-        let is_published = metadata.get_latest_manifest(name.clone()).await?.is_some();
-        // A publication since the first read may have reserved its delay.
-        let state = metadata.get_key_state(name.clone()).await?.unwrap_or(state);
         let mut corrections = state.exclusion.history.iter().skip(published.history.len());
         if corrections.any(|correction| {
             correction.time <= time && correction.action.get_exclusion().is_some()
-        }) || !is_published
-            || state.exclusion.subtract_delays(time) != published.subtract_delays(time)
+        }) || metadata.get_latest_manifest(name.clone()).await?.is_none()
         {
             return Err(ObjectError::Unavailable(format!(
                 "asof is not final, because an earlier upload or correction of {:?} in bucket {} is pending; \

@@ -1,6 +1,5 @@
 //! What has been done to a key since its upload: exclusions from time queries, and withdrawals.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use clast_planner::Timestamp;
@@ -31,10 +30,6 @@ pub struct Exclusion {
     /// lacks a change whose manifest copy a recovery could not read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub withdrawal: Option<WithdrawalState>,
-    /// From [`FormatVersion::V18`], maps the time of each upload or correction that was published late to
-    /// the time of that publication. In between, searches of a past time do not see the change.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub delays: BTreeMap<Timestamp, Timestamp>,
 }
 
 /// The result of a withdrawal or its reversal. Of two values, the greater one applies.
@@ -122,41 +117,13 @@ impl Exclusion {
         self.history.push(correction);
     }
 
-    /// Returns the time of the latest correction, if it affects time queries and `earlier` lacks it.
-    pub(super) fn find_change_time(&self, earlier: &Self) -> Option<Timestamp> {
-        let added = self.history.get(earlier.history.len()..)?.last()?;
-        added.action.get_exclusion().map(|_| added.time)
-    }
-
-    /// Records that the change of time `start` was not visible before `end`. Returns false if that is known.
-    pub(super) fn add_delay(&mut self, start: Timestamp, end: Timestamp) -> bool {
-        let is_new = self.delays.get(&start).is_none_or(|&known| known < end);
-        if is_new {
-            self.delays.insert(start, end);
-        }
-        is_new
-    }
-
-    /// Returns the latest time up to `time` whose changes were all visible at `time`.
-    pub fn subtract_delays(&self, time: Timestamp) -> Timestamp {
-        (self.delays.iter()).rfold(time, |time, (&start, &end)| {
-            match (start..end).contains(&time) {
-                true => Timestamp(start.0.saturating_sub(1)),
-                false => time,
-            }
-        })
-    }
-
-    /// Adds the corrections and delays of `other` that this lacks, and its withdrawal if that is later. Returns
+    /// Adds the corrections of `other` that the history lacks, and its withdrawal if that is later. Returns
     /// false if nothing changes. Without a `withdrawal` in either, the merged history decides it.
     pub(super) fn merge_corrections(&mut self, other: Exclusion) -> bool {
         let current = self.get_withdrawal_state();
         let latest =
             (self.withdrawal.or(other.withdrawal)).and(current.max(other.get_withdrawal_state()));
-        let mut is_changed = self.merge_history(other.history) || latest > current;
-        for (start, end) in other.delays {
-            is_changed |= self.add_delay(start, end);
-        }
+        let is_changed = self.merge_history(other.history) || latest > current;
         if is_changed {
             self.withdrawal = latest;
         }
@@ -261,7 +228,6 @@ impl Exclusion {
 impl Versioned for Exclusion {
     fn get_required_format(&self) -> FormatVersion {
         match (self.withdrawal, self.history.is_empty()) {
-            _ if !self.delays.is_empty() => FormatVersion::V18,
             (None, true) => FormatVersion::V1,
             (None, false) => FormatVersion::CORRECTIONS,
             (Some(_), _) => FormatVersion::V18,

@@ -7,11 +7,10 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use clast_codec::Profile;
+use clast_planner::ChunkAddress;
 use clast_planner::epochs::COUNTER_VALUES_PER_EPOCH;
-use clast_planner::{ChunkAddress, Timestamp};
 use clast_raft::{ReadView, Transaction};
 use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
@@ -38,9 +37,6 @@ use crate::{
     ChunkRef, Exclusion, FileName, MAX_PAGE_LENGTH, Manifest, ManifestInsert, Rejection,
     SecondaryRow, UniqueId, UploadRef,
 };
-
-/// A change that is published within this duration counts from its own time, and needs no second copy.
-const MAX_UNRECORDED_DELAY: Duration = Duration::from_secs(2);
 
 /// Identifies a manifest together with its exclusion. A key never returns to an earlier version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -342,8 +338,11 @@ impl Command for ReserveChange {
                 return Err(Rejection::Conflict.into());
             }
             check_not_pending(transaction, &name)?;
-            if let Some(time) = self.exclusion.find_change_time(&state.exclusion) {
-                check_not_final(transaction, time)?;
+            if self.exclusion.history.len() > state.exclusion.history.len()
+                && let Some(correction) = self.exclusion.history.last()
+                && correction.action.get_exclusion().is_some()
+            {
+                check_not_final(transaction, correction.time)?;
             }
             let change = PendingChange {
                 manifest: self.insert.manifest,
@@ -367,18 +366,15 @@ pub(crate) struct PublishKey {
     /// reinstate a degraded copy that a later write has replaced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced_addresses: Option<Vec<ChunkAddress>>,
-    /// When the command was sent. If that is late, it reserves a version that records the delay.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub time: Option<Timestamp>,
 }
 
 impl Command for PublishKey {
     type Response = KeyState;
 
     fn get_required_format(&self) -> FormatVersion {
-        match (&self.replaced_addresses, self.time) {
-            (None, None) => self.copy.get_required_format(),
-            _ => FormatVersion::V18,
+        match self.replaced_addresses {
+            Some(_) => FormatVersion::V18,
+            None => self.copy.get_required_format(),
         }
     }
 
@@ -394,11 +390,9 @@ impl Command for PublishKey {
         if !find_fenced(transaction, self.copy.chunks.iter_addresses())?.is_empty() {
             return require_state(transaction, name);
         }
-        let mut change_time = None;
         if let Some(change) = PENDING_CHANGES.get(transaction, name)?
             && KeyVersion::new(&change.manifest, &change.exclusion) == self.copy.version
         {
-            change_time = find_change_time(transaction, name, &change)?;
             delete_pending(transaction, name)?;
             let manifest = &change.manifest;
             supersede_chunks(transaction, manifest)?;
@@ -410,52 +404,8 @@ impl Command for PublishKey {
                 put_exclusion(transaction, name, &change.exclusion)?;
             }
         }
-        let state = record_copy(transaction, name, self.copy)?;
-        match change_time.zip(self.time) {
-            Some((start, end)) if end.saturating_duration_since(start) > MAX_UNRECORDED_DELAY => {
-                reserve_delay(transaction, state, start, end)?;
-                require_state(transaction, name)
-            }
-            _ => Ok(state),
-        }
+        record_copy(transaction, name, self.copy)
     }
-}
-
-/// Returns the time of the pending `change` of the key `name`, if it affects time queries.
-fn find_change_time(
-    view: &ReadView,
-    name: &FileName,
-    change: &PendingChange,
-) -> Outcome<Option<Timestamp>> {
-    if !change.secondary_rows.is_empty() && !MANIFESTS.contains(view, name)? {
-        return Ok(Some(change.manifest.created_at));
-    }
-    if change.exclusion.history.is_empty() {
-        return Ok(None);
-    }
-    let published = get_exclusion(view, &name.bucket, &name.key)?;
-    Ok(change.exclusion.find_change_time(&published))
-}
-
-/// Reserves the successor of `state`, whose change of time `start` has just been published at `end`.
-///
-/// No query of a time in between has been answered, because the key has been pending since before `start`
-/// was final. It does not count as a change of the shard, because the sender has named no position.
-fn reserve_delay(
-    transaction: &mut Transaction,
-    state: KeyState,
-    start: Timestamp,
-    end: Timestamp,
-) -> Outcome<()> {
-    let revision = state.compute_next_revision(state.exclusion.revision);
-    let mut change = PendingChange {
-        manifest: state.manifest,
-        secondary_rows: Vec::new(),
-        exclusion: state.exclusion,
-    };
-    (change.exclusion).set_revision(revision, transaction.get_format_version());
-    change.exclusion.add_delay(start, end);
-    put_pending(transaction, &change)
 }
 
 #[derive(Serialize, Deserialize)]

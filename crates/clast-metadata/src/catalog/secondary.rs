@@ -116,7 +116,6 @@ fn filter_row(
 ) -> Outcome<Option<ObjectRow>> {
     let revision = ATTACHMENT_REVISIONS.get(view, (&row.bucket, &row.key))?;
     let exclusion = get_exclusion(view, &row.bucket, &row.key)?;
-    let as_of = as_of.map(|time| exclusion.subtract_delays(time));
     row.is_superseded = as_of.is_none() && exclusion.is_recently_superseded();
     let is_reported = revision.unwrap_or(0) == row.attachment_revision
         && as_of.is_none_or(|time| row.created_at <= time)

@@ -1,6 +1,6 @@
 //! Reserves and publishes the changes of keys.
 
-use clast_planner::{ChunkAddress, Timestamp};
+use clast_planner::ChunkAddress;
 use clast_rpc::FormatVersion;
 
 use super::{MetadataClient, Result, Transport};
@@ -109,8 +109,7 @@ impl<T: Transport> MetadataClient<T> {
         self.propose_publication(name, copy, None).await
     }
 
-    /// Like [`Self::publish_key`]. From [`FormatVersion::V18`], it keeps a recorded copy other than that of `state`,
-    /// and a late publication leaves another version pending, which records its delay.
+    /// Like [`Self::publish_key`]. From [`FormatVersion::V18`], it keeps a recorded copy other than that of `state`.
     pub async fn publish_state(&self, state: &KeyState, copy: StoredCopy) -> Result<KeyState> {
         let addresses = (self.transport.get_active_format() >= FormatVersion::V18).then(|| {
             state
@@ -133,8 +132,6 @@ impl<T: Transport> MetadataClient<T> {
         let command = PublishKey {
             name,
             copy,
-            // Both fields belong to format 18.
-            time: replaced_addresses.is_some().then(Timestamp::now),
             replaced_addresses,
         };
         Ok(self.observe_state(shard, self.propose_to_shard(shard, command).await?))

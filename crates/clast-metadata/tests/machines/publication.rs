@@ -2,7 +2,6 @@
 
 mod backfill;
 mod confirmations;
-mod delays;
 mod fenced_ranges;
 mod final_time;
 mod positions;
@@ -75,12 +74,8 @@ async fn begin_recovery(client: &Client, epoch: u32) -> GroupId {
 
 /// Returns the interval starts of the visible secondary rows.
 async fn list_row_starts(client: &Client) -> Vec<i64> {
-    list_row_starts_at(client, None).await
-}
-
-async fn list_row_starts_at(client: &Client, as_of: Option<clast_planner::Timestamp>) -> Vec<i64> {
     let selectors = [RowSelector {
-        as_of,
+        as_of: None,
         patterns: [(); 4].map(|()| vec!["*".to_owned()]),
         interval: 0..=100,
     }];
