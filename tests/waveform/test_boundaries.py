@@ -136,6 +136,18 @@ def test_slow_channel_does_not_widen_the_search_for_fast_ones(archive):
     assert response.content.count(b"LHZ") == 2 * station_count
 
 
+def test_rows_of_slow_channels_count_once(archive):
+    """The window has 102,000 catalog rows, and is short enough to need a second search."""
+    codes, station_count = f"{archive.network}.STA..UHZ", 6000
+    [record] = pack_records(codes, MIDNIGHT, np.zeros(10, np.int32), samprate=0.01, reclen=256)
+    for index in range(17):
+        stations = (b"%05d%02d" % (station, index) for station in range(station_count))
+        archive.store_file(str(index), [record[:8] + code + record[15:] for code in stations])
+    response = archive.query_records(start=MIDNIGHT + 95, end=MIDNIGHT + 105)
+    assert response.status_code == 200, response.text
+    assert response.content.count(b"UHZ") == 17 * station_count
+
+
 def test_past_window_between_two_files_of_an_unmarked_bucket_is_refused(archive):
     window = store_slow_files(archive, "UHZ") | {"asof": UTCDateTime()}
     assert archive.query_availability(**window).status_code == 200

@@ -266,7 +266,8 @@ impl Waveforms {
     }
 
     /// Like [`Self::find_channels`] with at least `min_margin`, and for a channel in `margins` at least
-    /// its own. A slow channel does not multiply the rows of the fast ones.
+    /// its own. A slow channel does not multiply the rows of the fast ones. The results of earlier
+    /// searches must have been dropped, because their memory may be reused.
     pub(crate) async fn find_channels_within_margins(
         &self,
         search: &Search,
@@ -280,12 +281,14 @@ impl Waveforms {
                 fast_margin = fast_margin.max(margin);
             }
         }
-        // The selectors may have too many wildcards to be divided by band.
-        if max_margin > fast_margin && search.build_slow_selectors().is_err() {
-            fast_margin = max_margin;
+        match (self.find_channels_by_band(search, fast_margin, max_margin)).await {
+            // That search has more patterns, and counts a slow channel's row in a window twice.
+            Err(WaveformError::TooLarge { .. }) if max_margin > fast_margin => {
+                search.permit.reuse_memory();
+                self.find_channels(search, max_margin).await
+            }
+            result => result,
         }
-        self.find_channels_by_band(search, fast_margin, max_margin)
-            .await
     }
 
     /// Like [`Self::find_channels`], but the channels of slow bands get the wider `slow_margin`.
