@@ -56,6 +56,19 @@ def test_versions_of_an_unrelated_former_successor_stay_served(archive, director
         assert directory.put_version(seed + 1) + unrelated == archive.fetch_records()
 
 
+def test_overlapping_successor_of_a_former_successor_does_not_stay_served(archive, directory):
+    directory.put_version(1)
+    archive.store_file("day#2", [directory.pack_record(2)])
+    archive.store_file("fix", [directory.pack_record(3)])
+    directory.correct_keys("supersede", "day", "day#2")
+    directory.correct_keys("supersede", "day#2", "fix")
+    directory.correct_keys("include", "day")
+    result = directory.put_file("day", directory.pack_record(4))
+    assert f"clast waveform exclude {directory.url}fix" in result.stderr
+    directory.correct_keys("exclude", "fix")
+    assert directory.put_version(4) == archive.fetch_records()
+
+
 def test_unchanged_file_keeps_manual_corrections(archive, directory):
     first, second = directory.put_version(1), directory.put_version(2)
     directory.correct_keys("include", "day")

@@ -278,6 +278,25 @@ impl Versions<'_> {
         Ok(())
     }
 
+    /// Fails if a served successor of a disputed key overlaps `file`, and so may be its previous version.
+    async fn check_disputed_successors(&self, file: &FileTransfer) -> anyhow::Result<()> {
+        for version @ Version { url, .. } in &self.entries {
+            if self.parse_number(&url.key).is_none()
+                && !version.is_hidden()
+                && !self.has_undisputed_origin(version)
+            {
+                let coverage = Coverage::from_report(&fetch_index(self.client, url).await?)?;
+                ensure!(
+                    !coverage.overlaps(&Coverage::read_file(&file.path).await?),
+                    "{url} overlaps this file, and replaces a former successor of it. If it is a \
+                     version, run `clast waveform exclude {url}`; otherwise store it under another \
+                     key first. Then repeat this command"
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Returns whether the key with `number` is served, follows a version or has superseded one, and
     /// overlaps its predecessor or `file`.
     async fn may_be_version(&self, file: &FileTransfer, number: u64) -> anyhow::Result<bool> {
@@ -484,6 +503,7 @@ pub(super) async fn plan_version(
         plan.url = versions.format_url(next_number);
         plan.tags = Some(format!("{VERSION_TAG}={next_number}"));
         versions.check_untagged_keys(file).await?;
+        versions.check_disputed_successors(file).await?;
     }
     plan.successor_url = plan.url.clone();
     plan.replaced_urls = versions.list_replaced_urls(&plan.url.key).await?;
