@@ -8,6 +8,7 @@ use clast_gateway::admission::{Admission, AdmissionLimits, Permit};
 use s3s::{HttpResponse, S3Error, S3Response, S3Result, s3_error, xml};
 
 use super::list::MAX_PAGE_SIZE;
+use super::xml_text::compute_escaped_length;
 use crate::admitted::attach_permit;
 
 const LIMITS: AdmissionLimits = AdmissionLimits {
@@ -93,7 +94,7 @@ impl ListingBudget {
     }
 }
 
-/// Returns the length of the XML document that s3s makes of `output`.
+/// Returns the length of the XML document that a client receives for `output`.
 fn measure_document(output: &impl xml::Serialize) -> S3Result<usize> {
     let mut counter = ByteCounter(0);
     let mut serializer = xml::Serializer::new(&mut counter);
@@ -106,7 +107,7 @@ struct ByteCounter(usize);
 
 impl io::Write for ByteCounter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0 += bytes.len();
+        self.0 += compute_escaped_length(bytes);
         Ok(bytes.len())
     }
 
@@ -130,8 +131,14 @@ mod tests {
 
     #[tokio::test]
     async fn escaped_page_is_refused_before_it_is_encoded() {
+        // The documents have 6.2 MB and 5.2 MB.
+        verify_page_limit("'", 16).await;
+        verify_page_limit("\r", 19).await;
+    }
+
+    async fn verify_page_limit(character: &str, page_count: usize) {
         let object = dto::Object {
-            key: Some("'".repeat(1024)),
+            key: Some(character.repeat(1024)),
             ..Default::default()
         };
         let page = dto::ListObjectsV2Output {
@@ -140,9 +147,8 @@ mod tests {
         };
         let budget = ListingBudget::new();
         let list_page = || budget.run_listing("key".into(), None, async { Ok(page.clone()) });
-        // Each document has 6.2 MB.
         let mut responses = Vec::new();
-        for _ in 0..16 {
+        for _ in 0..page_count {
             responses.push(list_page().await.unwrap());
         }
         let error = list_page().await.map(drop).unwrap_err();

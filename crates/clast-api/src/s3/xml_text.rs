@@ -18,13 +18,26 @@ const EXCLUDED_CHARACTERS: [char; 31] = [
     '\x18', '\x19', '\x1a', '\x1b', '\x1c', '\x1d', '\x1e', '\x1f',
 ];
 
+const FIRST_SUBSTITUTE: char = '\u{fdd0}';
+const CARRIAGE_RETURN_REFERENCE: &str = "&#13;";
+
 /// Returns each excluded character with its substitute.
 fn list_substitutions() -> impl Iterator<Item = (char, char)> {
-    EXCLUDED_CHARACTERS.into_iter().zip('\u{fdd0}'..)
+    EXCLUDED_CHARACTERS.into_iter().zip(FIRST_SUBSTITUTE..)
 }
 
 fn needs_escape(character: char) -> bool {
     matches!(character, '\0'..='\x08' | '\x0b'..='\x1f' | '\u{fffe}' | '\u{ffff}')
+}
+
+/// Returns the length of `text`, a part of a document, after [`escape_document`].
+pub(super) fn compute_escaped_length(text: &[u8]) -> usize {
+    let get_length = |&byte: &u8| match byte {
+        b'\r' => CARRIAGE_RETURN_REFERENCE.len(),
+        _ if needs_escape(byte.into()) => FIRST_SUBSTITUTE.len_utf8(),
+        _ => 1,
+    };
+    text.iter().map(get_length).sum()
 }
 
 /// Escapes the body of `response` if s3s serialized it. The body of an object is a stream.
@@ -40,7 +53,7 @@ pub(super) fn escape_document(response: &mut HttpResponse) {
             substitution.map_or(character, |(_, substitute)| substitute)
         };
         let document: String = document.chars().map(substitute).collect();
-        *response.body_mut() = document.replace('\r', "&#13;").into();
+        *response.body_mut() = document.replace('\r', CARRIAGE_RETURN_REFERENCE).into();
     }
 }
 
