@@ -20,7 +20,7 @@ That holder had no disk fault. Five nodes were killed, and 20 s later all groups
 The recovery replaced three files whose holders had been running, so the lost history had probably released the record, and only running holders had zeroed it.
 The file in question returned after the first scan, with the expected length, and was not audited. That is the documented limit of the [scan](../docs/recovery.md#limits).
 
-The harness allowed for a missed release only if more slots than the tolerance had zeroed the record. It now does so for fewer, but only if the record precedes the recovery, is entirely zero or intact in every slot,
-and is neither a key's only manifest copy nor a chunk of a key's latest manifest. A scrub must then make every file complete, as before.
+The harness allows for a missed release only if more slots than the tolerance have zeroed the record. Allowing it for fewer was tried, and undone: an independent tester (a model) showed that
+a short file or a zeroed manifest copy could then pass. So this case stays open, and can fail a schedule again.
 
-Both changes of the harness have a test in `crates/clast-harness/src/faults/storage/tests.rs`, which failed without them.
+The choice of the file has a test in `crates/clast-harness/src/faults/storage/tests.rs`, which failed without it.

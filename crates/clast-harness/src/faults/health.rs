@@ -362,7 +362,7 @@ impl Testbed {
             .await?
         {
             // A recovery may miss a release that freed no disk block (docs/recovery.md). The scrub
-            // must then find it, and a gateway repairs the range, or marks it if nothing refers to it.
+            // must then find it, and a gateway marks the range only if nothing refers to it.
             self.counts
                 .add_observations("releases that a recovery missed", 1);
             self.run_scrub().await?;
@@ -390,7 +390,6 @@ impl Testbed {
                 result => result?,
             }
         }
-        copies.check_zeroed_records()?;
         copies.check_files(files, &self.workload.history)?;
         missed_release
     }

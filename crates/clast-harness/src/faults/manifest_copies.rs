@@ -82,38 +82,15 @@ impl Manifest {
     }
 }
 
-/// The manifest copies that every slot of their volume has, by key.
+/// The file checksums that the copies of each key state.
 #[derive(Default)]
-pub(super) struct ManifestCopies {
-    copies: BTreeMap<String, Vec<Manifest>>,
-    /// The records that some slots have zeroed, which only a release can justify.
-    zeroed_records: BTreeSet<Address>,
-}
+pub(super) struct ManifestCopies(BTreeMap<String, BTreeSet<u64>>);
 
 impl ManifestCopies {
     /// Adds the copies in `chunk`.
     pub fn add_chunk(&mut self, chunk: &[u8]) -> anyhow::Result<()> {
-        for copy in Manifest::decode_copies(chunk)? {
-            self.copies.entry(copy.key.clone()).or_default().push(copy);
-        }
-        Ok(())
-    }
-
-    pub fn add_zeroed_record(&mut self, address: Address) {
-        self.zeroed_records.insert(address);
-    }
-
-    /// Checks that the latest manifest of no key refers to a zeroed record.
-    pub fn check_zeroed_records(&self) -> anyhow::Result<()> {
-        for (key, copies) in &self.copies {
-            let latest =
-                (copies.iter()).filter(|copy| !copies.iter().any(|other| other.supersedes(copy)));
-            for address in latest.flat_map(Manifest::iter_addresses) {
-                ensure!(
-                    !self.zeroed_records.contains(&address),
-                    "a slot has no record at {address:?}, which belongs to {key}"
-                );
-            }
+        for Manifest { key, crc64, .. } in Manifest::decode_copies(chunk)? {
+            self.0.entry(key).or_default().insert(crc64);
         }
         Ok(())
     }
@@ -121,9 +98,8 @@ impl ManifestCopies {
     /// Checks that each of `files` has a copy, and none of a writer that lost the race for its key.
     pub fn check_files(&self, files: &[TestFile], history: &History) -> anyhow::Result<()> {
         for TestFile { key, .. } in files {
-            let copies = (self.copies.get(key))
+            let actual = (self.0.get(key))
                 .with_context(|| format!("no volume has a copy of the manifest of {key}"))?;
-            let actual = BTreeSet::from_iter(copies.iter().map(|copy| copy.crc64));
             let expected = history.lock_checker().keys[key].compute_candidate_checksums();
             ensure!(
                 actual.is_subset(&expected),

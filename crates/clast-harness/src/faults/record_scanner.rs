@@ -23,7 +23,7 @@ pub(super) struct Address {
 }
 
 impl Address {
-    pub fn from_header(header: &[u8]) -> Option<Self> {
+    fn from_header(header: &[u8]) -> Option<Self> {
         let mut fields = &header[16..];
         header.starts_with(b"CLRC").then(|| Self {
             volume: fields.get_u64_le(),

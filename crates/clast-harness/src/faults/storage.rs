@@ -16,7 +16,6 @@ use rand::seq::SliceRandom;
 use walkdir::WalkDir;
 
 use super::manifest_copies::ManifestCopies;
-use super::record_scanner::Address;
 use super::reports::{Transfer, Volume};
 use super::shim::{DISK_COUNT, Machine};
 
@@ -28,10 +27,9 @@ const MANIFEST_COPY_KIND: u8 = 2;
 const MAX_ENUMERATED_SLOT_COUNT: usize = 16;
 /// Volume epochs from this one on follow a recovery of the `cluster` group.
 const FIRST_RECOVERED_EPOCH: u64 = 1 << 40;
-const WRITE_EPOCHS_PER_RECOVERY: u64 = 1 << 22;
 const HEADER_WRITE_EPOCH_OFFSET: usize = 14;
 
-/// A record of a recovered volume that slots have zeroed, as after a release in the lost history.
+/// A record of a recovered volume that more slots have zeroed than failures can explain.
 #[derive(Debug, thiserror::Error)]
 #[error("offset {offset}: {slot_count} slots have zeroed a record that is not released")]
 pub(super) struct MissedRelease {
@@ -214,12 +212,6 @@ impl Volume {
                 offset += RECORD_ALIGNMENT;
                 continue;
             }
-            if let Some(address) = self.find_partial_release(profile, &records, offset) {
-                missed_release.get_or_insert(MissedRelease { offset, slot_count });
-                copies.add_zeroed_record(address);
-                offset = address.get_range(profile).end as usize;
-                continue;
-            }
             let (chunk, length) = decode_records(profile, &matrix, &plan, &records)
                 .with_context(|| format!("offset {offset}"))?;
             let mut address = &records[0][16..];
@@ -243,35 +235,6 @@ impl Volume {
             (offset, previous_write_epoch) = (offset + length, write_epoch);
         }
         missed_release.map_or(Ok(()), |error| Err(error.into()))
-    }
-
-    /// Returns the address of the record at `offset`, with which `records` start, if it precedes the last
-    /// recovery of `cluster`, some slots have zeroed all of it, and it is intact in all the others.
-    fn find_partial_release(
-        &self,
-        profile: Profile,
-        records: &[&[u8]],
-        offset: usize,
-    ) -> Option<Address> {
-        let address = records
-            .iter()
-            .find_map(|record| Address::from_header(record))?;
-        let recovery_epoch = u64::from(address.write_epoch) / WRITE_EPOCHS_PER_RECOVERY;
-        if (address.volume, address.offset) != (self.id, offset as u64)
-            || recovery_epoch >= self.epoch / FIRST_RECOVERED_EPOCH
-        {
-            return None;
-        }
-        let (length, mut is_zeroed) = (address.get_range(profile).end as usize - offset, false);
-        for record in records {
-            let record = record.get(..length)?;
-            if record.iter().all(|&byte| byte == 0) {
-                is_zeroed = true;
-            } else if !has_valid_checksum(record) {
-                return None;
-            }
-        }
-        is_zeroed.then_some(address)
     }
 }
 
