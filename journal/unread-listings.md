@@ -12,5 +12,7 @@ actual length until it has been sent. Excess gets `SlowDown`. So one key can run
 That test then failed once in CI, with a growth of 257 MiB against 256. A page was charged its actual length only after it had been encoded, so each refused one still allocated 6 MB.
 The length is now measured and charged first, which costs a second pass of the serializer. `escaped_page_is_refused_before_it_is_encoded` in `listing_budget.rs` shows it, and I saw it fail without the fix.
 
-The growth right after the answers fell from 188 to 255 MiB (4 runs) to 177 to 207 MiB (7 runs). All but 130 MiB of it is free memory, which the allocator returns within about 15 s, and whose amount depends on scheduling.
-The test therefore now waits for the same bound while the pages stay unread, and also requires that their lengths fit in the key's share. Without the budget, the growth stays at 480 MiB.
+An independent tester (a model) then showed the same for carriage returns, which are escaped after the serializer. Those are now counted too; I did not run that half of the test without its fix.
+
+The growth fell from 188 to 255 MiB (4 runs) to 152 to 205 MiB (64 runs, each on 8 cores of a loaded 32-core machine). All but about 130 MiB of it is free memory, which the allocator returns within about 15 s.
+The client test keeps its bound, and now also requires that the unread pages fit in the key's share.

@@ -141,14 +141,11 @@ def test_unread_listings_stay_within_the_documented_memory(cluster, client, buck
             return len(responses) == LISTING_COUNT
 
         wait_until(open_listings, "every listing is answered")
+        growth = read_resident_bytes() - initial_bytes
         unread_lengths = [response.length for response in responses if response.status == 200]
         assert 0 < sum(unread_lengths) <= SHARED_BUFFER_BYTES * 3 // 4
-        # The allocator keeps what the refused listings have freed for about 10 s.
-        max_growth = SHARED_BUFFER_BYTES + LISTING_COUNT * CONNECTION_BYTES
-        wait_until(
-            lambda: read_resident_bytes() - initial_bytes <= max_growth,
-            f"the gateway holds at most {max_growth} more bytes",
-        )
+    max_growth = SHARED_BUFFER_BYTES + LISTING_COUNT * CONNECTION_BYTES
+    assert growth <= max_growth
     wait_until(
         lambda: SignedRequest(cluster, "GET", url).send().status == 200, "the budget is free"
     )
