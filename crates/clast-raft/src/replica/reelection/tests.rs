@@ -75,7 +75,9 @@ impl Group {
         let leader = group.get_instance(0);
         leader.raft.trigger().elect(false).await.unwrap();
         for index in 0..VOTER_COUNT {
-            let has_blank_entry = |metrics: &RaftMetrics<_>| metrics.last_log_index > Some(0);
+            let has_blank_entry = |metrics: &RaftMetrics<TypeConfig>| {
+                metrics.last_log_index > Some(0) && metrics.vote.committed
+            };
             wait_for_metrics(&group.get_instance(index), has_blank_entry).await;
         }
         group
@@ -142,7 +144,10 @@ async fn leader_that_a_candidate_deposes_is_elected_again() {
     let group = Group::start().await;
     group.depose_leader().await;
     let leader = group.get_instance(0);
-    wait_for_metrics(&leader, |metrics| metrics.state.is_leader()).await;
+    // The metrics show a vote only once it is durable, which can be after the new state.
+    let is_elected =
+        |metrics: &RaftMetrics<TypeConfig>| metrics.state.is_leader() && metrics.vote.committed;
+    wait_for_metrics(&leader, is_elected).await;
     for index in 1..VOTER_COUNT {
         let vote = leader.get_metrics().vote;
         wait_for_metrics(&group.get_instance(index), |metrics| metrics.vote == vote).await;
