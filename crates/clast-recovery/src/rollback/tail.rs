@@ -282,21 +282,21 @@ impl Tail<'_> {
                 )
             });
         }
+        // The rows that the files have shown or may have. That of an unread replacement is unknown.
         let (mut basis, mut possible_rows) = (None, Vec::new());
         while let Some((index, is_replacement, result)) = reads.next().await {
             let Ok((_, bytes)) = result else {
-                possible_rows.push(index);
+                possible_rows.push((!is_replacement).then(|| matrix.row(index).to_vec()));
                 continue;
             };
             if let Ok(fragment) = Fragment::parse_record(cluster.profile, &bytes)
                 && fragment.record().identity() == record
                 && let row = fragment.record().coefficients()
-                && let has_known_row = row == matrix.row(index)
                 // Zero payloads and tags are valid for the zero row.
-                && (has_known_row || (is_replacement && row.iter().any(|&weight| weight != 0)))
+                && (row == matrix.row(index) || (is_replacement && row.iter().any(|&weight| weight != 0)))
                 && cluster.has_valid_tag(fragment.record(), row)
             {
-                possible_rows.extend(has_known_row.then_some(index));
+                possible_rows.push(Some(row.to_vec()));
                 let basis = basis.get_or_insert_with(|| FragmentBasis::new(fragment.clone()));
                 if basis.insert_fragment(fragment).is_ok()
                     && basis.records().len() == cluster.profile.symbol_count()
@@ -305,7 +305,7 @@ impl Tail<'_> {
                 }
             }
         }
-        if matrix.is_decodable_from(possible_rows) {
+        if may_have_full_rank(&possible_rows, cluster.profile.symbol_count()) {
             return Err(MetadataError::Unavailable(format!(
                 "too few holders of volume {} answered the read of range {range:?}",
                 self.volume.id
@@ -313,6 +313,12 @@ impl Tail<'_> {
         }
         Ok(None)
     }
+}
+
+/// Returns whether `rows` can have the rank `column_count`, where `None` stands for any row.
+fn may_have_full_rank(rows: &[Option<Vec<u8>>], column_count: usize) -> bool {
+    let known_rank = Matrix::from_rows(column_count, rows.iter().flatten()).compute_rank();
+    known_rank + rows.iter().filter(|row| row.is_none()).count() >= column_count
 }
 
 /// Returns the greatest length that at least `file_count` of `files` have, or 0.
@@ -363,4 +369,26 @@ fn find_decodable_end(matrix: &Matrix, proven: &[RangeSet]) -> Option<u64> {
         let rows = (0..proven.len()).filter(|&row| proven[row].overlaps(&(end - 1..end)));
         matrix.is_decodable_from(rows)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unknown_row_may_add_one_to_the_rank() {
+        let (first, second) = (Some(vec![1, 0, 0]), Some(vec![7, 1, 0]));
+        for (rows, expected) in [
+            (
+                vec![first.clone(), second.clone(), Some(vec![0, 0, 1])],
+                true,
+            ),
+            (vec![first.clone(), second.clone(), None], true),
+            (vec![first.clone(), second, Some(vec![0, 1, 0])], false),
+            (vec![first.clone(), first, None], false),
+            (Vec::new(), false),
+        ] {
+            assert_eq!(may_have_full_rank(&rows, 3), expected, "{rows:?}");
+        }
+    }
 }
