@@ -9,3 +9,6 @@ The limit now applies only to volumes that were created in the hour after the no
 A gateway still tries each affected volume once, so uploads are delayed meanwhile.
 
 `node_rules_out_every_earlier_volume_but_few_new_ones` tests the rule, and failed when the limit applied to every volume.
+
+**Still open:** another tester filled a second disk of that node within the hour. It had more than 16 of the new volumes, so all uploads stopped again until the gateways were restarted. Without that limit, a node that refuses
+every append could make a gateway create volumes without end. `known_issue_volumes_on_a_second_full_disk_are_skipped` is expected to fail.

@@ -71,6 +71,16 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "would be reopened")]
+    fn known_issue_volumes_on_a_second_full_disk_are_skipped() {
+        let (mut volumes, now) = (FullVolumes::default(), Instant::now());
+        for id in (1..=33).map(VolumeId) {
+            volumes.record_refusal(id, NodeId(1), id, now);
+            assert!(volumes.contains(id), "volume {id} would be reopened");
+        }
+    }
+
+    #[test]
     fn node_rules_out_every_earlier_volume_but_few_new_ones() {
         let (mut volumes, start_time) = (FullVolumes::default(), Instant::now());
         let mut count_recorded_volumes = |now| {
