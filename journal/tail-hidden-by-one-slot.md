@@ -9,6 +9,7 @@ or more files than the tolerance lack one. It fails if a silent holder leaves th
 Files that can have replaced a slot now count too, one for each node, with whatever row their tags prove. Gateways, `cluster recover` and `volume finalize` share that check.
 
 Another tester showed that the check still ignored the new row of such a file when it judged whether a failed read mattered. With one slow holder, `volume finalize` truncated a decodable key.
-It now counts every valid row, and takes that of an unread replacement as unknown. Only the rank rule has a test, `unknown_row_may_add_one_to_the_rank`; no test in the suites shows the whole case.
+It now counts every valid row, and takes that of an unread replacement as unknown. Only the rank rule has a test, `unknown_row_may_add_one_to_the_rank`; no test in the suites shows the whole case. The tester's script passes.
+Cost: in that state, a lasting read error fails `volume finalize` and `cluster recover` until its node is stopped or another holder returns, and the error does not name the node.
 
 Both tests in `tests/test_restored_tails.py` were seen to fail with the unfixed program. The second moves slot files to other nodes in place of a repair.
