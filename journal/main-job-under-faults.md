@@ -12,3 +12,4 @@ upload was paced at 10 MB/s, to bound the data. `repair_delay` was 30 s.
 | b56c975 | 12 of 12, 8.0 GB, all read back | 2,753 | None | 3.3 s | 62 s after the kill |
 | 7ce31d7, unoptimized | 15 of 15, 9.3 GB, all read back | 3,094 | None | 3.9 s | 64 s after the kill |
 | f030bcc | 15 of 15, 9.3 GB, all read back | 2,267 | None | 0.8 s | 34 s after the kill |
+| cfc338f | 12 of 12, 8.0 GB, all read back | 2,826 | Not recorded | 3.5 s | 63 s after the kill |
