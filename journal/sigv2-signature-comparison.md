@@ -10,3 +10,5 @@ so a mistake in our string could refuse a request but not admit one. The string 
 
 **Test.** `wrong_signature_is_refused_without_s3s` checks the new function against a signature from botocore. The client tests of presigned URLs show that valid ones still work.
 No test fails without the fix, because only the timing differs.
+
+**Open:** an independent tester (a model) found that three kinds of malformed request now get 403 instead of 400, because this check precedes the parser of `s3s`. None of 10,245 requests changed between accepted and refused.
