@@ -32,8 +32,8 @@ pub fn create_candidates(chunks: &[Bytes]) -> Vec<Box<dyn Candidate>> {
             outputs: Vec::new(),
         })
     };
-    let systematic = draw_certified_matrix(PROFILE, &mut rand::rng());
-    let slots = Vec::from_iter(0..PROFILE.slot_count());
+    let systematic = draw_certified_matrix(PROFILE.group_layout(), &mut rand::rng());
+    let slots = Vec::from_iter(0..PROFILE.group_layout().slot_count());
     let dense = Matrix::from_rows(
         SYMBOL_COUNT,
         slots.iter().map(|_| rand::random::<[u8; SYMBOL_COUNT]>()),
@@ -46,7 +46,7 @@ pub fn create_candidates(chunks: &[Bytes]) -> Vec<Box<dyn Candidate>> {
     );
     vec![
         create_candidate(
-            Operation::Encode(Encoder::new(PROFILE, &systematic)),
+            Operation::Encode(Encoder::new(PROFILE.group_layout(), &systematic)),
             systematic,
         ),
         create_candidate(Operation::Decode(plan), input_rows),

@@ -64,7 +64,7 @@ pub fn create_candidates(chunks: &[Bytes]) -> Vec<Box<dyn Candidate>> {
     };
     let mut candidates: Vec<Box<dyn Candidate>> = Vec::new();
     for (operation, output_count) in [
-        ("encode", PROFILE.slot_count() - SYMBOL_COUNT),
+        ("encode", PROFILE.group_layout().slot_count() - SYMBOL_COUNT),
         ("decode", SYMBOL_COUNT),
     ] {
         let row_count = SYMBOL_COUNT + output_count;

@@ -91,14 +91,15 @@ fn measure_kernels(runner: &Runner, rng: &mut impl Rng) {
 
 fn measure_coding(runner: &Runner, matrix: &Matrix, rng: &mut impl Rng) {
     let symbol_count = PROFILE.symbol_count();
-    let encoder = Encoder::new(PROFILE, matrix);
+    let encoder = Encoder::new(PROFILE.group_layout(), matrix);
     runner.report_throughput("encode", symbol_count, |symbols| encoder.encode(symbols));
 
     let dense = Matrix::from_rows(
         symbol_count,
-        (0..PROFILE.slot_count()).map(|_| rng.random::<[u8; PROFILE.symbol_count()]>()),
+        (0..PROFILE.group_layout().slot_count())
+            .map(|_| rng.random::<[u8; PROFILE.symbol_count()]>()),
     );
-    let indices = Vec::from_iter(0..PROFILE.slot_count());
+    let indices = Vec::from_iter(0..PROFILE.group_layout().slot_count());
     let plan_decode = || {
         DecodePlan::new(&dense, &indices, &indices[..symbol_count])
             .expect("48 random rows have rank 32")
@@ -108,7 +109,9 @@ fn measure_coding(runner: &Runner, matrix: &Matrix, rng: &mut impl Rng) {
         plan.decode(&borrow_slices(fragments))
     });
     runner.report_latency("plan dense decode", plan_decode);
-    runner.report_latency("plan encode", || Encoder::new(PROFILE, matrix));
+    runner.report_latency("plan encode", || {
+        Encoder::new(PROFILE.group_layout(), matrix)
+    });
 }
 
 fn measure_integrity(runner: &Runner, matrix: &Matrix, rng: &mut impl Rng) {
@@ -145,13 +148,19 @@ fn measure_integrity(runner: &Runner, matrix: &Matrix, rng: &mut impl Rng) {
 
 fn measure_certifier(runner: &Runner, matrix: &Matrix, rng: &mut impl Rng) {
     runner.report_latency("certify", || {
-        certify(PROFILE, matrix).expect("the matrix is certified")
+        certify(PROFILE.group_layout(), matrix).expect("the matrix is certified")
     });
-    let helper_rows = Vec::from_iter(PROFILE.group_slots(0).skip(1).map(|slot| matrix.row(slot)));
+    let helper_rows = Vec::from_iter(
+        PROFILE
+            .group_layout()
+            .group_slots(0)
+            .skip(1)
+            .map(|slot| matrix.row(slot)),
+    );
     let mut updated = matrix.clone();
     updated.set_row(0, &draw_combination(&helper_rows, rng));
     runner.report_latency("certify one changed row", || {
-        certify_update(PROFILE, matrix, &updated).expect("the seeded draw passes")
+        certify_update(PROFILE.group_layout(), matrix, &updated).expect("the seeded draw passes")
     });
 }
 
@@ -169,7 +178,7 @@ fn main() {
         .find(|argument| !argument.starts_with('-'))
         .unwrap_or_default();
     let runner = Runner { filter, chunks };
-    let matrix = draw_certified_matrix(PROFILE, &mut rng);
+    let matrix = draw_certified_matrix(PROFILE.group_layout(), &mut rng);
 
     println!("kernel: {}", Kernel::selected().name());
     measure_kernels(&runner, &mut rng);

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 
-use crate::{Matrix, Profile, certify, combine_rows};
+use crate::{Layout, Matrix, certify, combine_rows};
 
 /// Draws a combination of `rows` in which every weight is nonzero.
 pub fn draw_combination(rows: &[&[u8]], rng: &mut impl Rng) -> Vec<u8> {
@@ -10,17 +10,17 @@ pub fn draw_combination(rows: &[&[u8]], rng: &mut impl Rng) -> Vec<u8> {
     combine_rows(&weights, rows)
 }
 
-/// Draws a systematic matrix with the profile's group structure, without certifying it.
+/// Draws a systematic matrix with the layout's group structure, without certifying it.
 ///
 /// Each group starts with its share of the unit rows, in symbol order. Dense random rows follow,
 /// and the last row is a random combination of the others.
-pub fn draw_matrix(profile: Profile, rng: &mut impl Rng) -> Matrix {
-    let mut matrix = Matrix::zero(profile.slot_count(), profile.symbol_count());
-    let mut symbols = 0..profile.symbol_count();
-    for group in 0..profile.group_count() {
-        let slots = profile.group_slots(group);
+pub fn draw_matrix(layout: Layout, rng: &mut impl Rng) -> Matrix {
+    let mut matrix = Matrix::zero(layout.slot_count(), layout.symbol_count());
+    let mut symbols = 0..layout.symbol_count();
+    for group in 0..layout.group_count() {
+        let slots = layout.group_slots(group);
         let last_slot = slots.end - 1;
-        let dense_start = slots.start + symbols.len().div_ceil(profile.group_count() - group);
+        let dense_start = slots.start + symbols.len().div_ceil(layout.group_count() - group);
         for (slot, symbol) in (slots.start..dense_start).zip(&mut symbols) {
             matrix.row_mut(slot)[symbol] = 1;
         }
@@ -38,11 +38,11 @@ pub fn draw_matrix(profile: Profile, rng: &mut impl Rng) -> Matrix {
 
 /// Repeats [`draw_matrix`] until [`certify`] accepts the result.
 ///
-/// [`Profile::new`] accepts only parameters for which a draw is likely to pass.
-pub fn draw_certified_matrix(profile: Profile, rng: &mut impl Rng) -> Matrix {
+/// [`Profile::new`](crate::Profile::new) accepts only parameters for which a draw is likely to pass.
+pub fn draw_certified_matrix(layout: Layout, rng: &mut impl Rng) -> Matrix {
     loop {
-        let matrix = draw_matrix(profile, rng);
-        if certify(profile, &matrix).is_ok() {
+        let matrix = draw_matrix(layout, rng);
+        if certify(layout, &matrix).is_ok() {
             return matrix;
         }
     }

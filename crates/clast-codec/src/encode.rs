@@ -11,7 +11,7 @@ use clast_buffer::fill_buffers;
 
 use crate::kernel::Product;
 use crate::profile::extract_symbol;
-use crate::{Kernel, Matrix, Profile, solve_weights};
+use crate::{Kernel, Layout, Matrix, Profile, solve_weights};
 
 /// Splits `chunk` into the profile's symbols. Only symbols that need zero padding are copied.
 pub fn split_chunk(profile: Profile, chunk: &Bytes) -> Vec<Bytes> {
@@ -46,18 +46,18 @@ impl Encoder {
     /// Plans the encoding for `matrix`, which need not be systematic or certified.
     ///
     /// # Panics
-    /// If `matrix` does not have one row per slot of `profile`.
-    pub fn new(profile: Profile, matrix: &Matrix) -> Self {
+    /// If `matrix` does not have one row per slot of `layout`.
+    pub fn new(layout: Layout, matrix: &Matrix) -> Self {
         assert_eq!(
             matrix.row_count(),
-            profile.slot_count(),
+            layout.slot_count(),
             "expected one row per slot"
         );
         let symbol_count = matrix.column_count();
         let (mut sources, mut dense_slots, mut local_terms) = (Vec::new(), Vec::new(), Vec::new());
-        for group in 0..profile.group_count() {
+        for group in 0..layout.group_count() {
             let (mut input_rows, mut input_indices) = (Vec::new(), Vec::new());
-            for slot in profile.group_slots(group) {
+            for slot in layout.group_slots(group) {
                 let row = matrix.row(slot);
                 if let Some(symbol) = matrix.unit_symbol(slot) {
                     sources.push(Source::Symbol(symbol));

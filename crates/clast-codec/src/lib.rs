@@ -7,7 +7,7 @@
 //!
 //! | Task | Items |
 //! |---|---|
-//! | Choose a code | [`Profile`], [`draw_certified_matrix`] |
+//! | Choose a code | [`Profile`], [`Layout`], [`draw_certified_matrix`] |
 //! | Prove that it survives any `tolerance` losses | [`certify`], [`certify_update`] |
 //! | Encode and decode | [`split_chunk`], [`Encoder`], [`DecodePlan`] |
 //! | Recode | [`draw_combination`], [`solve_weights`], [`RankTracker`], [`multiply`], [`multiply_add`] |
@@ -22,13 +22,14 @@
 //!
 //! // 4 symbols in 3 groups of 3 slots. Any 3 slots may be lost.
 //! let profile = Profile::SMALL;
+//! let layout = profile.group_layout();
 //! let mut rng = rand::rng();
-//! let matrix = draw_certified_matrix(profile, &mut rng);
+//! let matrix = draw_certified_matrix(layout, &mut rng);
 //!
 //! // Encode and tag a chunk.
 //! let chunk = Bytes::from("ground motion ".repeat(100));
 //! let symbols = split_chunk(profile, &chunk);
-//! let mut fragments = Encoder::new(profile, &matrix).encode(&symbols);
+//! let mut fragments = Encoder::new(layout, &matrix).encode(&symbols);
 //! let key = TagKey::new(profile, &rand::random());
 //! let context = hash_chunk_bytes(profile, &chunk).0;
 //! let tags = key.tag_fragments(&context, &matrix, &symbols);
@@ -38,7 +39,7 @@
 //! let mut repaired = matrix.clone();
 //! loop {
 //!     repaired.set_row(0, &draw_combination(&helper_rows, &mut rng));
-//!     if certify_update(profile, &matrix, &repaired).is_ok() {
+//!     if certify_update(layout, &matrix, &repaired).is_ok() {
 //!         break;
 //!     }
 //! }
@@ -75,9 +76,11 @@ mod encode;
 mod field;
 mod hash;
 mod kernel;
+mod layout;
 mod loss_search;
 mod matrix;
 mod profile;
+mod slot_set;
 mod span;
 mod tag;
 
@@ -88,8 +91,10 @@ pub use draw::{draw_certified_matrix, draw_combination, draw_matrix};
 pub use encode::{Encoder, split_chunk};
 pub use hash::{Hash, hash_chunk, hash_chunk_bytes, hash_file, hash_symbol};
 pub use kernel::{Kernel, KernelError, multiply, multiply_add};
+pub use layout::{Layout, LayoutKind, ParseLayoutError};
 pub use loss_search::search_fatal_loss;
 pub use matrix::Matrix;
 pub use profile::{Profile, ProfileError};
+pub use slot_set::SlotSet;
 pub use span::{RankTracker, combine_rows, solve_weights};
 pub use tag::{Tag, TagKey, combine_tags};

@@ -135,11 +135,12 @@ mod tests {
         let mut rng = StdRng::seed_from_u64(1);
         let mut rejected_count = 0;
         for _ in 0..200 {
-            let matrix = draw_matrix(profile, &mut rng);
+            let matrix = draw_matrix(profile.group_layout(), &mut rng);
             let loss = search_fatal_loss(&matrix, 100, &mut rng);
-            let survivors = (0..profile.slot_count()).filter(|slot| !loss.contains(slot));
+            let survivors =
+                (0..profile.group_layout().slot_count()).filter(|slot| !loss.contains(slot));
             assert!(matrix.select_rows(survivors).compute_rank() < profile.symbol_count());
-            let is_rejected = certify(profile, &matrix).is_err();
+            let is_rejected = certify(profile.group_layout(), &matrix).is_err();
             assert_eq!(loss.len() <= profile.tolerance(), is_rejected);
             rejected_count += usize::from(is_rejected);
         }

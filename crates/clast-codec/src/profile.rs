@@ -1,7 +1,7 @@
 //! The parameters of a code.
 
 use std::borrow::Cow;
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -20,9 +20,9 @@ const MAX_SHAPE_COUNT: f64 = 5e4;
 
 /// The validated parameters of a code.
 ///
-/// A chunk of at most `chunk_size` bytes is split into `symbol_count` symbols and stored in
-/// `group_count * group_size` slots. Each slot can be recomputed from the rest of its group, and
-/// the chunk survives the loss of any `tolerance` slots.
+/// A chunk of at most `chunk_size` bytes is split into `symbol_count` symbols and stored in the slots
+/// of a [`Layout`](crate::Layout), which has `group_count` groups of at least `group_size` slots.
+/// The chunk survives the loss of any `tolerance` slots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "Parameters")]
 pub struct Profile(Parameters);
@@ -116,7 +116,7 @@ impl Profile {
         let fields = [
             self.symbol_count(),
             self.group_count(),
-            self.group_size(),
+            self.min_group_size(),
             self.tolerance(),
             self.chunk_size(),
         ]
@@ -141,8 +141,8 @@ impl Profile {
         self.0.group_count
     }
 
-    /// The number of slots in a group. Their rows span one dimension fewer.
-    pub const fn group_size(self) -> usize {
+    /// The slot count of the smallest group of any layout.
+    pub const fn min_group_size(self) -> usize {
         self.0.group_size
     }
 
@@ -156,24 +156,19 @@ impl Profile {
         self.0.chunk_size
     }
 
-    /// The number of fragments per chunk (n).
-    pub const fn slot_count(self) -> usize {
-        self.group_count() * self.group_size()
-    }
-
     /// The size of a consensus group that keeps its quorum after `tolerance` losses and one restart.
     pub const fn voter_count(self) -> usize {
         2 * self.tolerance() + 3
     }
 
-    /// The group that contains `slot`.
-    pub const fn group_of(self, slot: usize) -> usize {
-        slot / self.group_size()
-    }
-
-    /// The slots of `group`.
-    pub const fn group_slots(self, group: usize) -> Range<usize> {
-        group * self.group_size()..(group + 1) * self.group_size()
+    /// Returns whether the profiles differ at most in `chunk_size`.
+    pub(crate) fn has_code_of(self, other: Self) -> bool {
+        let chunk_size = self.chunk_size();
+        self.0
+            == Parameters {
+                chunk_size,
+                ..other.0
+            }
     }
 
     /// The length of each symbol and fragment of a chunk of `chunk_length` bytes: a multiple of 64.

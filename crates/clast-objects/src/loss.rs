@@ -105,8 +105,8 @@ impl Objects {
                 )
             });
         }
-        let mut statuses = vec![SlotStatus::Available; profile.slot_count()];
-        let estimate_costs = || vec![Duration::ZERO; profile.slot_count()];
+        let mut statuses = vec![SlotStatus::Available; profile.group_layout().slot_count()];
+        let estimate_costs = || vec![Duration::ZERO; profile.group_layout().slot_count()];
         while let Some((index, lacks_record)) = checks.next().await {
             if lacks_record {
                 statuses[index.as_usize()] = SlotStatus::Failed;

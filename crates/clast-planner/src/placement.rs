@@ -69,10 +69,10 @@ pub fn place_spread_volume(
 ) -> Result<Vec<NodeId>, PlacementError> {
     let site_limit = topology.get_site_slot_limit(profile);
     let mut sites = collect_sites(topology, site_limit, is_usable, get_slot_count, rng);
-    let group_size = profile.group_size();
+    let group_size = profile.min_group_size();
     let mut groups: Vec<_> = (0..profile.group_count())
         .map(|group| {
-            let slots = profile.group_slots(group);
+            let slots = profile.group_layout().group_slots(group);
             let unit_count = slots.filter(|&slot| preference.is_unit_slot(slot)).count();
             for site in sites.values_mut() {
                 site.prefer_unsaturated_nodes(unit_count, preference);
@@ -89,9 +89,9 @@ pub fn place_spread_volume(
         group.sort_by_key(|&node| preference.get_rank(node));
     }
     let holders = groups.concat();
-    if holders.len() < profile.slot_count() {
+    if holders.len() < profile.group_layout().slot_count() {
         return Err(PlacementError {
-            slot_count: profile.slot_count(),
+            slot_count: profile.group_layout().slot_count(),
             site_limit,
             placed_count: holders.len(),
         });
@@ -128,7 +128,9 @@ pub fn choose_replacement(
             && let Some(site) = sites.get_mut(&node.site)
         {
             site.slot_count += 1;
-            if profile.group_of(index) == profile.group_of(slot.as_usize()) {
+            if profile.group_layout().group_of(index)
+                == profile.group_layout().group_of(slot.as_usize())
+            {
                 *neighbor_counts.entry(node.site).or_default() += 1;
             }
         }
@@ -143,7 +145,7 @@ pub fn choose_replacement(
 pub fn has_one_site_per_group(profile: Profile, topology: &Topology, holders: &[NodeId]) -> bool {
     let get_site = |&holder: &NodeId| topology.get_node(holder).map(|node| node.site);
     let mut used_sites = BTreeSet::new();
-    holders.chunks(profile.group_size()).all(|group| {
+    holders.chunks(profile.min_group_size()).all(|group| {
         let site = get_site(&group[0]);
         group.iter().all(|holder| get_site(holder) == site) && used_sites.insert(site)
     })
@@ -271,7 +273,10 @@ mod tests {
 
     /// Returns the sorted slot counts of the sites, after checking that `holders` are distinct.
     fn count_slots_by_site(holders: &[NodeId]) -> Vec<usize> {
-        assert_eq!(BTreeSet::from_iter(holders).len(), PROFILE.slot_count());
+        assert_eq!(
+            BTreeSet::from_iter(holders).len(),
+            PROFILE.group_layout().slot_count()
+        );
         let mut counts = BTreeMap::new();
         for &holder in holders {
             *counts.entry(get_site(holder)).or_default() += 1;

@@ -122,9 +122,11 @@ impl ReadPlan {
         costs: &[Duration],
     ) -> Option<()> {
         let is_home_group: Vec<_> = (0..profile.group_count())
-            .map(|group| spans_any_symbol(matrix, profile.group_slots(group), symbols))
+            .map(|group| {
+                spans_any_symbol(matrix, profile.group_layout().group_slots(group), symbols)
+            })
             .collect();
-        let is_foreign = |slot| !is_home_group[profile.group_of(slot)];
+        let is_foreign = |slot| !is_home_group[profile.group_layout().group_of(slot)];
         let list_new_slots = |plan: &DecodePlan| {
             let slots = plan.input_slots().iter().copied();
             Vec::from_iter(slots.filter(|&slot| statuses[slot] != SlotStatus::Requested))
@@ -162,7 +164,9 @@ impl ReadPlan {
             let is_unused =
                 |slot: &usize| !self.slots.contains(slot) && !self.spare_slots.contains(slot);
             // The last row of a group could replace only the rows of that group.
-            let group_slots = profile.group_slots(profile.group_of(slot));
+            let group_slots = profile
+                .group_layout()
+                .group_slots(profile.group_layout().group_of(slot));
             if self.spare_slots.len() < SPARE_SLOT_COUNT
                 && is_unused(&slot)
                 && group_slots.filter(is_unused).count() > 1
@@ -200,11 +204,11 @@ mod tests {
     const PROFILE: Profile = Profile::DEFAULT;
 
     fn create_matrix() -> Matrix {
-        draw_matrix(PROFILE, &mut ChaCha8Rng::seed_from_u64(1))
+        draw_matrix(PROFILE.group_layout(), &mut ChaCha8Rng::seed_from_u64(1))
     }
 
     fn get_equal_costs() -> Vec<Duration> {
-        vec![Duration::ZERO; PROFILE.slot_count()]
+        vec![Duration::ZERO; PROFILE.group_layout().slot_count()]
     }
 
     #[test]
@@ -270,7 +274,9 @@ mod tests {
     fn small_read_stays_in_one_group_with_no_unit_row_left() {
         let (original, mut rng) = (create_matrix(), ChaCha8Rng::seed_from_u64(2));
         let rows = (0..48).map(|slot| {
-            let group_slots = PROFILE.group_slots(PROFILE.group_of(slot));
+            let group_slots = PROFILE
+                .group_layout()
+                .group_slots(PROFILE.group_layout().group_of(slot));
             draw_combination(
                 &Vec::from_iter(group_slots.map(|slot| original.row(slot))),
                 &mut rng,

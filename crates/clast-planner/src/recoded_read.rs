@@ -85,7 +85,10 @@ pub fn reuse_sums(
         (0..slot_count + sum_rows.len()).partition(is_new);
     new_slots.retain(|&slot| {
         statuses[slot] == SlotStatus::Available
-            && profile.group_slots(profile.group_of(slot)).any(has_gap)
+            && profile
+                .group_layout()
+                .group_slots(profile.group_layout().group_of(slot))
+                .any(has_gap)
     });
     new_slots.sort_by_key(|slot| !unsummed_slots.contains(slot));
     candidates.extend(new_slots);

@@ -16,9 +16,9 @@ impl Topology {
             return limit;
         }
         let node_counts = self.count_site_nodes(accepts_data);
-        (limit..profile.slot_count())
+        (limit..profile.group_layout().slot_count())
             .find(|&limit| count_spare_nodes(profile, limit, &node_counts) >= 0)
-            .unwrap_or(profile.slot_count())
+            .unwrap_or(profile.group_layout().slot_count())
     }
 
     /// Returns how many nodes can fail before the site limit prevents a new volume, or minus the number
@@ -26,7 +26,7 @@ impl Topology {
     pub fn count_spare_nodes_within_site_limit(&self, profile: Profile) -> Option<i64> {
         let node_counts = self.count_site_nodes(accepts_data);
         let limit = get_site_slot_limit(profile, self.count_site_members());
-        (limit < profile.slot_count() && !self.is_site_limit_provisional)
+        (limit < profile.group_layout().slot_count() && !self.is_site_limit_provisional)
             .then(|| count_spare_nodes(profile, limit, &node_counts))
     }
 
@@ -73,7 +73,7 @@ pub fn get_site_slot_limit(
     if count_spare_nodes(profile, profile.tolerance(), &member_counts) >= 0 {
         profile.tolerance()
     } else {
-        profile.slot_count()
+        profile.group_layout().slot_count()
     }
 }
 
@@ -81,7 +81,7 @@ pub fn get_site_slot_limit(
 /// hold a volume, or the limit [preserves the spare nodes](preserves_spare_nodes).
 pub fn has_site_limit_slack(profile: Profile, member_counts: Vec<usize>) -> bool {
     let large_sites = (member_counts.iter()).filter(|&&count| count > profile.tolerance());
-    large_sites.count() * profile.tolerance() >= profile.slot_count()
+    large_sites.count() * profile.tolerance() >= profile.group_layout().slot_count()
         || preserves_spare_nodes(profile, member_counts)
 }
 
@@ -91,8 +91,8 @@ pub fn preserves_spare_nodes(profile: Profile, mut member_counts: Vec<usize>) ->
     member_counts.sort_unstable_by(|left, right| right.cmp(left));
     (1..=member_counts.len()).any(|site_count| {
         let other_count: usize = member_counts[..site_count - 1].iter().sum();
-        let required_count =
-            (other_count.saturating_sub(profile.slot_count())).min(profile.tolerance());
+        let required_count = (other_count.saturating_sub(profile.group_layout().slot_count()))
+            .min(profile.tolerance());
         count_spare_nodes(profile, profile.tolerance(), &member_counts[..site_count])
             >= required_count as i64
     })
@@ -102,7 +102,7 @@ pub fn preserves_spare_nodes(profile: Profile, mut member_counts: Vec<usize>) ->
 /// volume within `limit`. A negative result is the number of missing nodes.
 pub(crate) fn count_spare_nodes(profile: Profile, limit: usize, node_counts: &[usize]) -> i64 {
     let usable_count: usize = node_counts.iter().map(|&count| count.min(limit)).sum();
-    let mut surplus = usable_count as i64 - profile.slot_count() as i64;
+    let mut surplus = usable_count as i64 - profile.group_layout().slot_count() as i64;
     let (mut spare_count, mut node_counts) = (surplus, node_counts.to_vec());
     // Failures in the smallest sites use up the surplus first, after their nodes beyond the limit.
     node_counts.sort_unstable();

@@ -16,7 +16,7 @@ use crate::{NodeId, Topology, Volume};
 pub fn compute_active_volume_count(profile: Profile, topology: &Topology) -> usize {
     let nodes = topology.nodes().filter(|node| accepts_data(node));
     let disk_count: usize = nodes.map(|node| node.disks.entries.len().max(1)).sum();
-    1 + disk_count.saturating_sub(profile.slot_count()) / profile.symbol_count()
+    1 + disk_count.saturating_sub(profile.group_layout().slot_count()) / profile.symbol_count()
 }
 
 /// Which nodes should get the unit rows of a new volume. The default has no preference.
@@ -48,7 +48,7 @@ impl UnitRowPreference {
                 *surpluses.entry(slot.node).or_default() -= profile.symbol_count() as isize;
             }
             for node in iter_unit_holders(volume) {
-                *surpluses.entry(node).or_default() += profile.slot_count() as isize;
+                *surpluses.entry(node).or_default() += profile.group_layout().slot_count() as isize;
             }
         }
         Self {
@@ -149,7 +149,7 @@ mod tests {
     /// The gateways take turns to create a volume, which replaces their oldest active one.
     fn place_volumes(topology: &Topology, volume_count: u64) -> Vec<Volume> {
         let rng = &mut ChaCha8Rng::seed_from_u64(1);
-        let matrix = Arc::new(draw_matrix(PROFILE, rng));
+        let matrix = Arc::new(draw_matrix(PROFILE.group_layout(), rng));
         let active_count = compute_active_volume_count(PROFILE, topology);
         let mut volumes = Vec::<Volume>::new();
         for id in 0..volume_count {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use clast_codec::Matrix;
+use clast_codec::{Layout, LayoutKind, Matrix, Profile};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -91,6 +91,9 @@ pub struct Volume<M = Arc<Matrix>> {
     pub committed_length: u64,
     /// Each write epoch and its start offset, ascending. Only the last can be empty.
     pub write_epochs: Vec<(WriteEpoch, u64)>,
+    /// The arrangement of the slots, which never changes.
+    #[serde(default, skip_serializing_if = "LayoutKind::is_groups")]
+    pub layout: LayoutKind,
     /// One row for each slot.
     pub matrix: M,
     /// The slots in group order.
@@ -115,7 +118,7 @@ pub struct Volume<M = Arc<Matrix>> {
 }
 
 impl<M> Volume<M> {
-    /// Creates an empty, sealed volume in its first write epoch.
+    /// Creates an empty, sealed volume without cross groups, in its first write epoch.
     pub fn new(id: VolumeId, matrix: M, slots: Vec<Slot>) -> Self {
         Self {
             id,
@@ -123,6 +126,7 @@ impl<M> Volume<M> {
             owner: None,
             committed_length: 0,
             write_epochs: vec![(WriteEpoch(1), 0)],
+            layout: LayoutKind::Groups,
             matrix,
             slots,
             released: RangeSet::default(),
@@ -142,6 +146,7 @@ impl<M> Volume<M> {
             owner: self.owner,
             committed_length: self.committed_length,
             write_epochs: self.write_epochs,
+            layout: self.layout,
             matrix,
             slots: self.slots,
             released: self.released,
@@ -151,6 +156,14 @@ impl<M> Volume<M> {
             retained_files: self.retained_files,
             salvaged_files: self.salvaged_files,
         }
+    }
+
+    /// Returns the volume's layout in a cluster with `profile`.
+    ///
+    /// # Panics
+    /// If `profile` lacks that layout. The volume table accepts no such entry.
+    pub fn get_layout(&self, profile: Profile) -> Layout {
+        (profile.get_layout(self.layout)).expect("the profile has the layout of each volume")
     }
 
     /// Returns the most recently issued write epoch.

@@ -31,7 +31,7 @@ pub(crate) fn complete_matrix(
         (0..draw_count).map(|index| draw_missing_rows(profile, rows, index < MAX_DRAW_COUNT / 2));
     let mut candidates = overlaid.into_iter().chain(draws);
     candidates
-        .find(|matrix| certify(profile, matrix).is_ok())
+        .find(|matrix| certify(profile.group_layout(), matrix).is_ok())
         .map(Arc::new)
 }
 
@@ -48,19 +48,19 @@ fn overlay_rows(mut matrix: Matrix, rows: &[Option<&[u8]>]) -> Matrix {
 /// unit rows return where they can.
 fn draw_missing_rows(profile: Profile, rows: &[Option<&[u8]>], is_systematic: bool) -> Matrix {
     let rng = &mut rand::rng();
-    let mut matrix = draw_matrix(profile, rng);
+    let mut matrix = draw_matrix(profile.group_layout(), rng);
     if !is_systematic {
-        (0..profile.slot_count()).for_each(|slot| rng.fill(matrix.row_mut(slot)));
+        (0..profile.group_layout().slot_count()).for_each(|slot| rng.fill(matrix.row_mut(slot)));
     }
     let mut matrix = overlay_rows(matrix, rows);
-    for slots in (0..profile.group_count()).map(|group| profile.group_slots(group)) {
+    for slots in (0..profile.group_count()).map(|group| profile.group_layout().group_slots(group)) {
         let (mut filled, missing): (Vec<_>, Vec<_>) = slots.partition(|&slot| rows[slot].is_some());
         let mut span = RankTracker::new(profile.symbol_count());
         for &slot in &filled {
             span.insert(matrix.row(slot));
         }
         for slot in missing {
-            if span.rank() < profile.group_size() - 1 {
+            if span.rank() < profile.min_group_size() - 1 {
                 span.insert(matrix.row(slot));
             } else if !span.contains(matrix.row(slot)) {
                 let neighbours = Vec::from_iter(filled.iter().map(|&slot| matrix.row(slot)));
@@ -83,8 +83,13 @@ mod tests {
     #[test]
     fn rows_of_a_certified_matrix_are_completed_although_a_unit_row_has_changed_its_slot() {
         let profile = Profile::SMALL;
-        let matrix = clast_codec::draw_certified_matrix(profile, &mut ChaCha8Rng::seed_from_u64(1));
-        let mut rows = Vec::from_iter((0..profile.slot_count()).map(|slot| Some(matrix.row(slot))));
+        let matrix = clast_codec::draw_certified_matrix(
+            profile.group_layout(),
+            &mut ChaCha8Rng::seed_from_u64(1),
+        );
+        let mut rows = Vec::from_iter(
+            (0..profile.group_layout().slot_count()).map(|slot| Some(matrix.row(slot))),
+        );
         rows[0] = rows[1].take();
         let completed = complete_matrix(profile, None, &rows).unwrap();
         assert_eq!(completed.row(0), matrix.row(1));

@@ -110,7 +110,8 @@ impl Evidence {
             .unwrap_or_default();
         let file_runs = self.files.iter().flat_map(|file| &file.runs);
         let extents = compute_epoch_extents(file_runs.chain(&entry_runs));
-        let mut choices = Vec::from_iter((0..self.profile.slot_count()).map(|_| None));
+        let mut choices =
+            Vec::from_iter((0..self.profile.group_layout().slot_count()).map(|_| None));
         self.choose_files(&mut choices, &extents, |_| true);
         let matrix = self.certify_choices(&mut choices);
         // Otherwise a dropped file would displace its slot's replacement after every repair.

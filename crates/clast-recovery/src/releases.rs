@@ -90,7 +90,7 @@ impl ReleaseEvidence {
         let boundaries = BTreeSet::from_iter(ranges.flat_map(|range| [range.start, range.end]));
         let mut released = RangeSet::default();
         for (&start, &end) in boundaries.iter().zip(boundaries.iter().skip(1)) {
-            let other_slots = (0..profile.slot_count()).filter(|&index| {
+            let other_slots = (0..profile.group_layout().slot_count()).filter(|&index| {
                 self.absences
                     .get(&SlotIndex::from_usize(index))
                     .is_none_or(|absent| !absent.contains(start))
@@ -112,7 +112,8 @@ mod tests {
 
     #[test]
     fn only_an_undecodable_range_without_a_manifest_copy_is_released() {
-        let matrix = clast_codec::draw_certified_matrix(Profile::SMALL, &mut rand::rng());
+        let matrix =
+            clast_codec::draw_certified_matrix(Profile::SMALL.group_layout(), &mut rand::rng());
         let mut evidence = ReleaseEvidence::default();
         let all_but_one = [1, 2, 3, 4, 5, 6, 7, 8];
         for (start, slots) in [

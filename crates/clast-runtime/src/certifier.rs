@@ -38,7 +38,7 @@ impl Certifier {
         let profile = self.profile;
         self.run_blocking(move || {
             Arc::new(clast_codec::draw_certified_matrix(
-                profile,
+                profile.group_layout(),
                 &mut rand::rng(),
             ))
         })
@@ -53,7 +53,9 @@ impl Certifier {
         }
         let (profile, hash) = (self.profile, updated.compute_hash());
         let certify = move || {
-            Ok::<_, Infallible>(clast_codec::certify_update(profile, &certified, &updated).is_ok())
+            Ok::<_, Infallible>(
+                clast_codec::certify_update(profile.group_layout(), &certified, &updated).is_ok(),
+            )
         };
         let Ok(verdict) = self
             .verdicts

@@ -120,7 +120,7 @@ impl Cluster {
         let profile = Profile::new(
             small.symbol_count(),
             small.group_count(),
-            small.group_size(),
+            small.min_group_size(),
             small.tolerance(),
             CHUNK_SIZE as usize,
         )?;

@@ -73,18 +73,18 @@ pub async fn run_demo() -> anyhow::Result<()> {
         .await?;
     println!(
         "Stored {FILE_SIZE} at {url}, as coded fragments on {} nodes.",
-        profile.slot_count()
+        profile.group_layout().slot_count()
     );
     let volume_path = format!("volumes/{}", url.fetch_stat(&client).await?.volumes[0]);
 
     // Losses go round the groups; the last group keeps a spare node in its site for the single loss.
     let get_slot_index = |loss_index| {
-        loss_index % profile.group_count() * profile.group_size()
+        loss_index % profile.group_count() * profile.min_group_size()
             + loss_index / profile.group_count()
     };
     for slot_indices in [
         (0..profile.tolerance()).map(get_slot_index).collect(),
-        vec![profile.slot_count() - 1],
+        vec![profile.group_layout().slot_count() - 1],
     ] {
         let before: StatusReport = client.get_report("status", &[]).await?;
         let volume: VolumeReport = client.get_report(&volume_path, &[]).await?;
@@ -115,7 +115,7 @@ pub async fn run_demo() -> anyhow::Result<()> {
             .context("repair did not complete")?;
         println!(
             "  All {} slots are active again. {summary}",
-            profile.slot_count()
+            profile.group_layout().slot_count()
         );
     }
     ensure!(

@@ -26,13 +26,13 @@ mod table;
 mod tests;
 
 use crate::span::Solver;
-use crate::{Kernel, Matrix, Profile, field};
+use crate::{Kernel, Layout, Matrix, field};
 
 /// The reason why a matrix is not certified.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CertifyError {
     /// The matrix does not have one row per slot and one column per symbol.
-    #[error("a matrix of {row_count} rows and {column_count} columns does not fit the profile")]
+    #[error("a matrix of {row_count} rows and {column_count} columns does not fit the layout")]
     Shape {
         /// The matrix's row count.
         row_count: usize,
@@ -57,27 +57,27 @@ pub enum CertifyError {
 /// `matrix` keeps full rank without any `tolerance` rows.
 ///
 /// The answer is exact and deterministic, and does not depend on the [`Kernel`].
-pub fn certify(profile: Profile, matrix: &Matrix) -> Result<(), CertifyError> {
-    certify_with_kernel(Kernel::selected(), profile, matrix, None)
+pub fn certify(layout: Layout, matrix: &Matrix) -> Result<(), CertifyError> {
+    certify_with_kernel(Kernel::selected(), layout, matrix, None)
 }
 
 /// Gives the same verdict as [`certify`] on `updated`, provided that `certified` passes it.
 ///
 /// It is faster when the matrices differ in at most one row.
 pub fn certify_update(
-    profile: Profile,
+    layout: Layout,
     certified: &Matrix,
     updated: &Matrix,
 ) -> Result<(), CertifyError> {
-    check_shape(profile, certified)?;
-    check_shape(profile, updated)?;
-    let changed_slots: Vec<usize> = (0..profile.slot_count())
+    check_shape(layout, certified)?;
+    check_shape(layout, updated)?;
+    let changed_slots: Vec<usize> = (0..layout.slot_count())
         .filter(|&slot| certified.row(slot) != updated.row(slot))
         .collect();
     match changed_slots[..] {
         [] => Ok(()),
-        [slot] => certify_with_kernel(Kernel::selected(), profile, updated, Some(slot)),
-        _ => certify(profile, updated),
+        [slot] => certify_with_kernel(Kernel::selected(), layout, updated, Some(slot)),
+        _ => certify(layout, updated),
     }
 }
 
@@ -88,13 +88,13 @@ pub fn certify_update(
 /// of that group is nonzero. The search can therefore omit the slot and require its group.
 fn certify_with_kernel(
     kernel: Kernel,
-    profile: Profile,
+    layout: Layout,
     matrix: &Matrix,
     changed_slot: Option<usize>,
 ) -> Result<(), CertifyError> {
-    check_shape(profile, matrix)?;
-    let local_coefficients = compute_local_checks(profile, matrix)?;
-    let mut checks = compute_global_checks(profile, matrix)?;
+    check_shape(layout, matrix)?;
+    let local_coefficients = compute_local_checks(layout, matrix)?;
+    let mut checks = compute_global_checks(layout, matrix)?;
     for check in &mut checks {
         for (element, &coefficient) in check.iter_mut().zip(&local_coefficients) {
             *element = field::multiply(*element, field::invert(coefficient));
@@ -102,16 +102,16 @@ fn certify_with_kernel(
     }
     mix_checks(&mut checks);
 
-    let plan = plan::Plan::get_or_build(profile, changed_slot);
-    match search::find_fatal_loss(kernel, profile, &checks, &plan) {
+    let plan = plan::Plan::get_or_build(layout, changed_slot);
+    match search::find_fatal_loss(kernel, layout, &checks, &plan) {
         Some(slots) => Err(CertifyError::FatalLoss { slots }),
         None => Ok(()),
     }
 }
 
-fn check_shape(profile: Profile, matrix: &Matrix) -> Result<(), CertifyError> {
+fn check_shape(layout: Layout, matrix: &Matrix) -> Result<(), CertifyError> {
     let (row_count, column_count) = (matrix.row_count(), matrix.column_count());
-    if (row_count, column_count) == (profile.slot_count(), profile.symbol_count()) {
+    if (row_count, column_count) == (layout.slot_count(), layout.symbol_count()) {
         Ok(())
     } else {
         Err(CertifyError::Shape {
@@ -122,10 +122,10 @@ fn check_shape(profile: Profile, matrix: &Matrix) -> Result<(), CertifyError> {
 }
 
 /// Returns each slot's coefficient in the only dependency among the rows of its group.
-fn compute_local_checks(profile: Profile, matrix: &Matrix) -> Result<Vec<u8>, CertifyError> {
+fn compute_local_checks(layout: Layout, matrix: &Matrix) -> Result<Vec<u8>, CertifyError> {
     let mut coefficients = Vec::new();
-    for group in 0..profile.group_count() {
-        let rows = profile.group_slots(group).map(|slot| matrix.row(slot));
+    for group in 0..layout.group_count() {
+        let rows = layout.group_slots(group).map(|slot| matrix.row(slot));
         match &Solver::new(matrix.column_count(), rows).into_dependencies()[..] {
             [check] if !check.contains(&0) => coefficients.extend_from_slice(check),
             _ => return Err(CertifyError::Group { group }),
@@ -135,19 +135,15 @@ fn compute_local_checks(profile: Profile, matrix: &Matrix) -> Result<Vec<u8>, Ce
 }
 
 /// Returns the checks that complete the local ones to a basis of all dependencies among the rows.
-fn compute_global_checks(profile: Profile, matrix: &Matrix) -> Result<Vec<Vec<u8>>, CertifyError> {
+fn compute_global_checks(layout: Layout, matrix: &Matrix) -> Result<Vec<Vec<u8>>, CertifyError> {
     let solver = Solver::new(matrix.column_count(), matrix.rows());
-    if solver.rank() < profile.symbol_count() {
+    if solver.rank() < layout.symbol_count() {
         return Err(CertifyError::FatalLoss { slots: Vec::new() });
     }
     // The last row of a group depends on earlier rows, so it occurs in exactly one dependency,
     // which the group's local check replaces.
     let mut checks = solver.into_dependencies();
-    checks.retain(|check| {
-        check
-            .chunks(profile.group_size())
-            .all(|group| group.ends_with(&[0]))
-    });
+    checks.retain(|check| layout.iter_groups().all(|slots| check[slots.end - 1] == 0));
     Ok(checks)
 }
 

@@ -14,7 +14,7 @@ use std::sync::{Arc, LazyLock};
 use parking_lot::Mutex;
 
 use super::cover::build_cover;
-use crate::Profile;
+use crate::Layout;
 use crate::profile::count_subsets;
 
 /// The fixed cost of visiting a prefix, in units of the cost of hashing one column.
@@ -24,7 +24,7 @@ const MIN_REMAINING_CHECKS: usize = 3;
 /// Bounds the recursion that decides whether a dependent superset contains a fatal loss.
 const MAX_EXTRA_SLOTS: usize = 4;
 
-/// The work of certifying any matrix of one profile.
+/// The work of certifying any matrix of one layout.
 pub(super) struct Plan {
     /// The two slots of each column, sorted.
     pub pairs: Vec<[usize; 2]>,
@@ -58,20 +58,20 @@ pub(super) struct Block {
 impl Plan {
     /// Returns the plan that covers every tolerated loss or, given `changed_slot`, every tolerated
     /// loss that involves its group but not the slot itself. Plans are cached for the process.
-    pub(super) fn get_or_build(profile: Profile, changed_slot: Option<usize>) -> Arc<Self> {
-        type Cache = HashMap<(Profile, Option<usize>), Arc<Plan>>;
+    pub(super) fn get_or_build(layout: Layout, changed_slot: Option<usize>) -> Arc<Self> {
+        type Cache = HashMap<(Layout, Option<usize>), Arc<Plan>>;
         static CACHE: LazyLock<Mutex<Cache>> = LazyLock::new(Mutex::default);
-        let build_plan = || Arc::new(Planner::new(profile, changed_slot).build_plan());
+        let build_plan = || Arc::new(Planner::new(layout, changed_slot).build_plan());
         CACHE
             .lock()
-            .entry((profile, changed_slot))
+            .entry((layout, changed_slot))
             .or_insert_with(build_plan)
             .clone()
     }
 }
 
 struct Planner {
-    profile: Profile,
+    layout: Layout,
     /// The slots of each group that a loss may contain.
     groups: Vec<Vec<usize>>,
     required_group: Option<usize>,
@@ -83,10 +83,10 @@ struct Planner {
 }
 
 impl Planner {
-    fn new(profile: Profile, changed_slot: Option<usize>) -> Self {
-        let groups: Vec<Vec<usize>> = (0..profile.group_count())
+    fn new(layout: Layout, changed_slot: Option<usize>) -> Self {
+        let groups: Vec<Vec<usize>> = (0..layout.group_count())
             .map(|group| {
-                profile
+                layout
                     .group_slots(group)
                     .filter(|&slot| Some(slot) != changed_slot)
                     .collect()
@@ -98,9 +98,9 @@ impl Planner {
                 pairs.extend(slots[index + 1..].iter().map(|&second| [first, second]));
             }
         }
-        let required_group = changed_slot.map(|slot| profile.group_of(slot));
+        let required_group = changed_slot.map(|slot| layout.group_of(slot));
         Self {
-            profile,
+            layout,
             groups,
             required_group,
             pairs,
@@ -110,7 +110,7 @@ impl Planner {
     }
 
     fn build_plan(mut self) -> Plan {
-        self.enumerate_shapes(&mut Vec::new(), self.profile.tolerance());
+        self.enumerate_shapes(&mut Vec::new(), self.layout.tolerance());
         let passes = std::mem::take(&mut self.passes)
             .into_iter()
             .map(|(shape, groups)| self.build_pass(&shape, groups))
@@ -187,7 +187,7 @@ impl Planner {
             .collect();
         let find_first_column = |group| {
             self.pairs
-                .partition_point(|pair| self.profile.group_of(pair[0]) < group)
+                .partition_point(|pair| self.layout.group_of(pair[0]) < group)
         };
         let candidates = (0..self.groups.len())
             .filter(|&group| prefix_shape[group] == 0 && has_candidates(group))
@@ -196,7 +196,7 @@ impl Planner {
         Pass {
             levels,
             candidates,
-            max_added_slots: self.profile.tolerance() - prefix_shape.iter().sum::<usize>(),
+            max_added_slots: self.layout.tolerance() - prefix_shape.iter().sum::<usize>(),
         }
     }
 
@@ -207,8 +207,7 @@ impl Planner {
         let mut keys =
             Vec::from_iter(groups.map(|group| [group, prefix_shape[group], prefix_shape[group]]));
         let difference_count = prefix_shape.iter().sum::<usize>() - keys.len();
-        let check_count =
-            self.profile.slot_count() - self.groups.len() - self.profile.symbol_count();
+        let check_count = self.layout.slot_count() - self.groups.len() - self.layout.symbol_count();
         for _ in 0..check_count
             .saturating_sub(difference_count + MIN_REMAINING_CHECKS)
             .min(MAX_EXTRA_SLOTS)

@@ -6,18 +6,18 @@ use super::plan::{Level, Plan};
 use super::superset::{SlotMask, check_superset};
 use super::table::Table;
 use crate::kernel::LINE_LENGTH;
-use crate::{Kernel, Profile};
+use crate::{Kernel, Layout};
 
 /// Returns the slots of a fatal loss, if `plan` covers one.
 pub(super) fn find_fatal_loss(
     kernel: Kernel,
-    profile: Profile,
+    layout: Layout,
     checks: &[Vec<u8>],
     plan: &Plan,
 ) -> Option<Vec<usize>> {
     let mut search = Search {
         kernel,
-        profile,
+        layout,
         checks,
         pair_masks: plan
             .pairs
@@ -84,7 +84,7 @@ struct Prefix {
 /// Every method breaks with the slots of a fatal loss.
 struct Search<'a> {
     kernel: Kernel,
-    profile: Profile,
+    layout: Layout,
     checks: &'a [Vec<u8>],
     /// The two slots of each column.
     pair_masks: Vec<SlotMask>,
@@ -128,7 +128,7 @@ impl Search<'_> {
                 table.eliminate_column(self.kernel, column, pivot, &mut outputs[0]);
                 prefix.rank += 1;
             }
-            None => check_superset(self.profile, self.checks, prefix.slots)?,
+            None => check_superset(self.layout, self.checks, prefix.slots)?,
         }
         ControlFlow::Continue(prefix)
     }
@@ -164,7 +164,7 @@ impl Search<'_> {
         let (table, keys) = (&self.tables[prefix.rank], self.keys.as_flattened());
         if table.find_pivot(column).is_none() {
             check_superset(
-                self.profile,
+                self.layout,
                 self.checks,
                 prefix.slots | self.pair_masks[column],
             )?;
@@ -174,7 +174,7 @@ impl Search<'_> {
             if added.count_ones() as usize <= self.max_added_slots
                 && table.are_dependent(column, other)
             {
-                check_superset(self.profile, self.checks, prefix.slots | added)?;
+                check_superset(self.layout, self.checks, prefix.slots | added)?;
             }
         }
         ControlFlow::Continue(())

@@ -5,6 +5,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
+use crate::Profile;
 use crate::{combine_rows, draw_certified_matrix, draw_combination, draw_matrix};
 
 /// (symbol count, group count, group size, tolerance) for which random draws often pass and fail.
@@ -17,7 +18,7 @@ const MARGINAL_CODES: [[usize; 4]; 6] = [
     [8, 4, 4, 6],
 ];
 
-fn create_profile([symbol_count, group_count, group_size, tolerance]: [usize; 4]) -> Profile {
+fn create_layout([symbol_count, group_count, group_size, tolerance]: [usize; 4]) -> Layout {
     Profile::new(
         symbol_count,
         group_count,
@@ -26,6 +27,7 @@ fn create_profile([symbol_count, group_count, group_size, tolerance]: [usize; 4]
         256 * symbol_count,
     )
     .unwrap()
+    .group_layout()
 }
 
 fn is_fatal(matrix: &Matrix, lost_slots: &[usize]) -> bool {
@@ -43,22 +45,22 @@ fn list_subsets(slot_count: usize, size: usize) -> impl Iterator<Item = Vec<usiz
         })
 }
 
-fn certify_by_enumeration(profile: Profile, matrix: &Matrix) -> bool {
-    let groups_are_valid = (0..profile.slot_count()).all(|slot| {
-        let group = profile.group_slots(profile.group_of(slot));
+fn certify_by_enumeration(layout: Layout, matrix: &Matrix) -> bool {
+    let groups_are_valid = (0..layout.slot_count()).all(|slot| {
+        let group = layout.group_slots(layout.group_of(slot));
         let others = matrix.select_rows(group.clone().filter(|&other| other != slot));
         [others, matrix.select_rows(group)]
             .iter()
-            .all(|rows| rows.compute_rank() == profile.group_size() - 1)
+            .all(|rows| rows.compute_rank() == layout.max_group_size() - 1)
     });
     groups_are_valid
-        && !list_subsets(profile.slot_count(), profile.tolerance())
+        && !list_subsets(layout.slot_count(), layout.tolerance())
             .any(|loss| is_fatal(matrix, &loss))
 }
 
 /// Checks the verdict, and that a reported loss is really fatal and within the tolerance.
 fn check_verdict(
-    profile: Profile,
+    layout: Layout,
     matrix: &Matrix,
     verdict: &Result<(), CertifyError>,
     expected_pass: bool,
@@ -66,21 +68,21 @@ fn check_verdict(
     assert_eq!(
         verdict.is_ok(),
         expected_pass,
-        "{profile:?}: {verdict:?} for {matrix:?}"
+        "{layout:?}: {verdict:?} for {matrix:?}"
     );
     if let Err(CertifyError::FatalLoss { slots }) = verdict {
         assert!(
-            slots.len() <= profile.tolerance() && is_fatal(matrix, slots),
-            "{profile:?}: {slots:?}"
+            slots.len() <= layout.tolerance() && is_fatal(matrix, slots),
+            "{layout:?}: {slots:?}"
         );
     }
 }
 
-fn certify_with_every_kernel(profile: Profile, matrix: &Matrix) -> Result<(), CertifyError> {
+fn certify_with_every_kernel(layout: Layout, matrix: &Matrix) -> Result<(), CertifyError> {
     let verdicts = Vec::from_iter(
         Kernel::detect_supported()
             .into_iter()
-            .map(|kernel| certify_with_kernel(kernel, profile, matrix, None)),
+            .map(|kernel| certify_with_kernel(kernel, layout, matrix, None)),
     );
     assert!(
         verdicts.iter().all(|verdict| *verdict == verdicts[0]),
@@ -90,13 +92,13 @@ fn certify_with_every_kernel(profile: Profile, matrix: &Matrix) -> Result<(), Ce
 }
 
 fn replace_with_fresh_row(
-    profile: Profile,
+    layout: Layout,
     matrix: &Matrix,
     slot: usize,
     rng: &mut impl Rng,
 ) -> Matrix {
-    let helpers = profile
-        .group_slots(profile.group_of(slot))
+    let helpers = layout
+        .group_slots(layout.group_of(slot))
         .filter(|&helper| helper != slot);
     let mut updated = matrix.clone();
     updated.set_row(
@@ -110,19 +112,19 @@ fn replace_with_fresh_row(
 }
 
 /// Draws a matrix with valid groups whose first column is nonzero exactly in `support`.
-fn plant_codeword(profile: Profile, support: &[usize], rng: &mut impl Rng) -> Matrix {
-    let mut matrix = Matrix::zero(profile.slot_count(), profile.symbol_count());
-    for slot in 0..profile.slot_count() {
+fn plant_codeword(layout: Layout, support: &[usize], rng: &mut impl Rng) -> Matrix {
+    let mut matrix = Matrix::zero(layout.slot_count(), layout.symbol_count());
+    for slot in 0..layout.slot_count() {
         rng.fill(matrix.row_mut(slot));
         matrix.row_mut(slot)[0] = u8::from(support.contains(&slot)) * rng.random_range(1..=u8::MAX);
     }
-    for group in 0..profile.group_count() {
-        let slot = profile
+    for group in 0..layout.group_count() {
+        let slot = layout
             .group_slots(group)
             .max_by_key(|slot| support.contains(slot))
             .unwrap();
         let mut draws =
-            std::iter::repeat_with(|| replace_with_fresh_row(profile, &matrix, slot, rng));
+            std::iter::repeat_with(|| replace_with_fresh_row(layout, &matrix, slot, rng));
         matrix = draws
             .find(|updated| (updated.row(slot)[0] != 0) == support.contains(&slot))
             .unwrap();
@@ -143,13 +145,13 @@ fn list_partitions(weight: usize, max_part: usize) -> Vec<Vec<usize>> {
     (2..=max_part.min(weight)).flat_map(prepend_part).collect()
 }
 
-fn draw_support(profile: Profile, partition: &[usize], rng: &mut impl Rng) -> Vec<usize> {
-    let mut groups = Vec::from_iter(0..profile.group_count());
+fn draw_support(layout: Layout, partition: &[usize], rng: &mut impl Rng) -> Vec<usize> {
+    let mut groups = Vec::from_iter(0..layout.group_count());
     groups.shuffle(rng);
     partition
         .iter()
         .zip(groups)
-        .flat_map(|(&count, group)| profile.group_slots(group).choose_multiple(rng, count))
+        .flat_map(|(&count, group)| layout.group_slots(group).choose_multiple(rng, count))
         .collect()
 }
 
@@ -157,22 +159,22 @@ fn draw_support(profile: Profile, partition: &[usize], rng: &mut impl Rng) -> Ve
 fn verdicts_match_enumeration() {
     const DRAW_COUNT: usize = 100;
     let mut rng = ChaCha8Rng::seed_from_u64(1);
-    for profile in MARGINAL_CODES.map(create_profile) {
+    for layout in MARGINAL_CODES.map(create_layout) {
         let mut pass_count = 0;
         for _ in 0..DRAW_COUNT {
-            let matrix = draw_matrix(profile, &mut rng);
-            let expected = certify_by_enumeration(profile, &matrix);
+            let matrix = draw_matrix(layout, &mut rng);
+            let expected = certify_by_enumeration(layout, &matrix);
             check_verdict(
-                profile,
+                layout,
                 &matrix,
-                &certify_with_every_kernel(profile, &matrix),
+                &certify_with_every_kernel(layout, &matrix),
                 expected,
             );
             pass_count += usize::from(expected);
         }
         assert!(
             (5..=DRAW_COUNT - 5).contains(&pass_count),
-            "{profile:?}: {pass_count} draws passed"
+            "{layout:?}: {pass_count} draws passed"
         );
     }
 }
@@ -180,7 +182,7 @@ fn verdicts_match_enumeration() {
 #[test]
 fn verdicts_on_sparse_matrices_match_enumeration() {
     let mut rng = ChaCha8Rng::seed_from_u64(2);
-    for profile in [
+    for layout in [
         [4, 3, 3, 3],
         [4, 2, 3, 1],
         [4, 3, 3, 2],
@@ -188,29 +190,29 @@ fn verdicts_on_sparse_matrices_match_enumeration() {
         [4, 3, 4, 4],
         [5, 1, 6, 1],
     ]
-    .map(create_profile)
+    .map(create_layout)
     {
         let mut verdict_counts = [0; 2];
         for _ in 0..300 {
-            let mut matrix = Matrix::zero(profile.slot_count(), profile.symbol_count());
-            for slot in 0..profile.slot_count() {
+            let mut matrix = Matrix::zero(layout.slot_count(), layout.symbol_count());
+            for slot in 0..layout.slot_count() {
                 matrix.row_mut(slot).fill_with(|| rng.random_range(0..3));
             }
-            for slot in (0..profile.slot_count()).step_by(profile.group_size()) {
-                matrix = replace_with_fresh_row(profile, &matrix, slot, &mut rng);
+            for slot in (0..layout.slot_count()).step_by(layout.max_group_size()) {
+                matrix = replace_with_fresh_row(layout, &matrix, slot, &mut rng);
             }
-            let expected = certify_by_enumeration(profile, &matrix);
+            let expected = certify_by_enumeration(layout, &matrix);
             check_verdict(
-                profile,
+                layout,
                 &matrix,
-                &certify_with_every_kernel(profile, &matrix),
+                &certify_with_every_kernel(layout, &matrix),
                 expected,
             );
             verdict_counts[usize::from(expected)] += 1;
         }
         assert!(
             !verdict_counts.contains(&0),
-            "{profile:?}: {verdict_counts:?}"
+            "{layout:?}: {verdict_counts:?}"
         );
     }
 }
@@ -219,18 +221,18 @@ fn verdicts_on_sparse_matrices_match_enumeration() {
 fn update_verdicts_match_enumeration() {
     let mut rng = ChaCha8Rng::seed_from_u64(3);
     let mut rejection_count = 0;
-    for profile in MARGINAL_CODES.map(create_profile) {
-        let mut matrix = draw_certified_matrix(profile, &mut rng);
+    for layout in MARGINAL_CODES.map(create_layout) {
+        let mut matrix = draw_certified_matrix(layout, &mut rng);
         for changed_count in [0, 1, 1, 1, 1, 2].repeat(20) {
-            let slots = (0..profile.slot_count()).choose_multiple(&mut rng, changed_count);
+            let slots = (0..layout.slot_count()).choose_multiple(&mut rng, changed_count);
             let updated = slots.into_iter().fold(matrix.clone(), |matrix, slot| {
-                replace_with_fresh_row(profile, &matrix, slot, &mut rng)
+                replace_with_fresh_row(layout, &matrix, slot, &mut rng)
             });
-            let expected = certify_by_enumeration(profile, &updated);
+            let expected = certify_by_enumeration(layout, &updated);
             check_verdict(
-                profile,
+                layout,
                 &updated,
-                &certify_update(profile, &matrix, &updated),
+                &certify_update(layout, &matrix, &updated),
                 expected,
             );
             if expected {
@@ -249,64 +251,63 @@ fn update_verdicts_match_enumeration() {
 /// This code has enough checks that only the planted loss is fatal, so a skipped loss is detected.
 #[test]
 fn every_support_of_a_medium_code_is_searched() {
-    let profile = create_profile([4, 4, 4, 8]);
+    let layout = create_layout([4, 4, 4, 8]);
     let mut rng = ChaCha8Rng::seed_from_u64(4);
-    for support in
-        (2..=profile.tolerance()).flat_map(|size| list_subsets(profile.slot_count(), size))
+    for support in (2..=layout.tolerance()).flat_map(|size| list_subsets(layout.slot_count(), size))
     {
         if support
-            .chunk_by(|&left, &right| profile.group_of(left) == profile.group_of(right))
+            .chunk_by(|&left, &right| layout.group_of(left) == layout.group_of(right))
             .all(|group| group.len() > 1)
         {
-            let matrix = plant_codeword(profile, &support, &mut rng);
-            check_verdict(profile, &matrix, &certify(profile, &matrix), false);
+            let matrix = plant_codeword(layout, &support, &mut rng);
+            check_verdict(layout, &matrix, &certify(layout, &matrix), false);
         }
     }
 }
 
 #[test]
-fn default_profile_rejects_codewords_of_weight_10_and_accepts_weight_11() {
-    let profile = Profile::DEFAULT;
+fn default_layout_rejects_codewords_of_weight_10_and_accepts_weight_11() {
+    let layout = Profile::DEFAULT.group_layout();
     let mut rng = ChaCha8Rng::seed_from_u64(5);
     for weight in (0..=11).chain([10; 4]) {
-        for partition in list_partitions(weight, profile.group_size()) {
+        for partition in list_partitions(weight, layout.max_group_size()) {
             let matrix = plant_codeword(
-                profile,
-                &draw_support(profile, &partition, &mut rng),
+                layout,
+                &draw_support(layout, &partition, &mut rng),
                 &mut rng,
             );
             let verdict = if weight == 10 {
-                certify_with_every_kernel(profile, &matrix)
+                certify_with_every_kernel(layout, &matrix)
             } else {
-                certify(profile, &matrix)
+                certify(layout, &matrix)
             };
             assert!(
                 matches!(verdict, Ok(()) | Err(CertifyError::FatalLoss { .. })),
                 "{verdict:?}"
             );
-            check_verdict(profile, &matrix, &verdict, weight == 11);
+            check_verdict(layout, &matrix, &verdict, weight == 11);
         }
     }
 }
 
 #[test]
-fn default_profile_rejects_an_update_that_reduces_weight_11_to_10() {
-    let profile = Profile::DEFAULT;
+fn default_layout_rejects_an_update_that_reduces_weight_11_to_10() {
+    let layout = Profile::DEFAULT.group_layout();
     let mut rng = ChaCha8Rng::seed_from_u64(6);
-    for partition in vec![list_partitions(11, profile.group_size()); 10].concat() {
+    for partition in vec![list_partitions(11, layout.max_group_size()); 10].concat() {
         // The first part is at least 3, so a fresh row in its group can cancel the first column.
-        let support = draw_support(profile, &partition, &mut rng);
-        let matrix = plant_codeword(profile, &support, &mut rng);
+        let support = draw_support(layout, &partition, &mut rng);
+        let matrix = plant_codeword(layout, &support, &mut rng);
         let mut draws = std::iter::repeat_with(|| {
-            replace_with_fresh_row(profile, &matrix, support[0], &mut rng)
+            replace_with_fresh_row(layout, &matrix, support[0], &mut rng)
         });
         let updated = draws
             .find(|updated| updated.row(support[0])[0] == 0)
             .unwrap();
         check_verdict(
-            profile,
+            layout,
             &updated,
-            &certify_update(profile, &matrix, &updated),
+            &certify_update(layout, &matrix, &updated),
             false,
         );
     }
@@ -314,8 +315,8 @@ fn default_profile_rejects_an_update_that_reduces_weight_11_to_10() {
 
 #[test]
 fn invalid_groups_and_shapes_are_rejected() {
-    let profile = Profile::DEFAULT;
-    let matrix = draw_certified_matrix(profile, &mut ChaCha8Rng::seed_from_u64(7));
+    let layout = Profile::DEFAULT.group_layout();
+    let matrix = draw_certified_matrix(layout, &mut ChaCha8Rng::seed_from_u64(7));
     let six_helpers = Vec::from_iter((8..14).map(|slot| matrix.row(slot)));
     for row in [
         &combine_rows(&[7; 6], &six_helpers),
@@ -326,16 +327,16 @@ fn invalid_groups_and_shapes_are_rejected() {
         let mut updated = matrix.clone();
         updated.set_row(15, row);
         assert_eq!(
-            certify(profile, &updated),
+            certify(layout, &updated),
             Err(CertifyError::Group { group: 1 })
         );
         assert_eq!(
-            certify_update(profile, &matrix, &updated),
+            certify_update(layout, &matrix, &updated),
             Err(CertifyError::Group { group: 1 })
         );
     }
     assert_eq!(
-        certify(Profile::SMALL, &matrix),
+        certify(Profile::SMALL.group_layout(), &matrix),
         Err(CertifyError::Shape {
             row_count: 48,
             column_count: 32

@@ -12,7 +12,7 @@ fn check_round_trip(profile: Profile, matrix: &Matrix, length: usize, rng: &mut 
     let chunk = draw_chunk(length, rng);
     let symbols = split_chunk(profile, &chunk);
     let all_symbols = Vec::from_iter(0..profile.symbol_count());
-    let fragments = Encoder::new(profile, matrix).encode(&symbols);
+    let fragments = Encoder::new(profile.group_layout(), matrix).encode(&symbols);
     let expected = Vec::from_iter(
         matrix
             .rows()
@@ -20,7 +20,7 @@ fn check_round_trip(profile: Profile, matrix: &Matrix, length: usize, rng: &mut 
     );
     assert!(fragments == expected, "wrong fragments for length {length}");
 
-    let mut slots = Vec::from_iter(0..profile.slot_count());
+    let mut slots = Vec::from_iter(0..profile.group_layout().slot_count());
     slots.shuffle(rng);
     let plan = DecodePlan::new(matrix, &slots[profile.tolerance()..], &all_symbols).unwrap();
     let decoded = plan
@@ -37,7 +37,7 @@ fn check_round_trip(profile: Profile, matrix: &Matrix, length: usize, rng: &mut 
 fn chunks_of_any_length_survive_the_tolerated_losses() {
     let mut rng = create_rng(1);
     for profile in [Profile::SMALL, Profile::DEFAULT] {
-        let matrix = draw_certified_matrix(profile, &mut rng);
+        let matrix = draw_certified_matrix(profile.group_layout(), &mut rng);
         let size = profile.chunk_size();
         for length in [
             0,
@@ -59,11 +59,12 @@ fn chunks_of_any_length_survive_the_tolerated_losses() {
 #[test]
 fn code_works_with_no_unit_row_left() {
     let (profile, mut rng) = (Profile::DEFAULT, create_rng(2));
-    let original = draw_certified_matrix(profile, &mut rng);
+    let original = draw_certified_matrix(profile.group_layout(), &mut rng);
     let mut matrix = original.clone();
-    for slot in 0..profile.slot_count() {
+    for slot in 0..profile.group_layout().slot_count() {
         let helpers = profile
-            .group_slots(profile.group_of(slot))
+            .group_layout()
+            .group_slots(profile.group_layout().group_of(slot))
             .filter(|&helper| helper != slot);
         let row = draw_combination(
             &Vec::from_iter(helpers.map(|helper| matrix.row(helper))),
@@ -72,7 +73,7 @@ fn code_works_with_no_unit_row_left() {
         matrix.set_row(slot, &row);
         assert_eq!(matrix.unit_symbol(slot), None);
     }
-    certify_update(profile, &original, &matrix).unwrap();
+    certify_update(profile.group_layout(), &original, &matrix).unwrap();
     check_round_trip(profile, &matrix, 1_000_000, &mut rng);
 }
 
@@ -96,7 +97,7 @@ fn every_accepted_small_profile_has_a_working_code() {
             let profile = profiles.last().unwrap();
             check_round_trip(
                 profile,
-                &draw_certified_matrix(profile, &mut rng),
+                &draw_certified_matrix(profile.group_layout(), &mut rng),
                 100,
                 &mut rng,
             );
@@ -107,9 +108,10 @@ fn every_accepted_small_profile_has_a_working_code() {
 #[test]
 fn unit_rows_share_the_memory_of_the_chunk() {
     let (profile, mut rng) = (Profile::DEFAULT, create_rng(4));
-    let matrix = draw_matrix(profile, &mut rng);
+    let matrix = draw_matrix(profile.group_layout(), &mut rng);
     let chunk = draw_chunk(32 * 1024, &mut rng);
-    let fragments = Encoder::new(profile, &matrix).encode(&split_chunk(profile, &chunk));
+    let fragments =
+        Encoder::new(profile.group_layout(), &matrix).encode(&split_chunk(profile, &chunk));
     for (symbol, slot) in [0..6, 8..14, 16..21, 24..29, 32..37, 40..45]
         .into_iter()
         .flatten()
@@ -122,7 +124,7 @@ fn unit_rows_share_the_memory_of_the_chunk() {
 
 #[test]
 fn decode_plan_reads_only_the_slots_it_needs() {
-    let matrix = draw_matrix(Profile::DEFAULT, &mut create_rng(5));
+    let matrix = draw_matrix(Profile::DEFAULT.group_layout(), &mut create_rng(5));
     let slots = Vec::from_iter(1..48);
     assert_eq!(
         DecodePlan::new(&matrix, &slots, &[0])
@@ -144,7 +146,7 @@ fn decode_plan_reads_only_the_slots_it_needs() {
 
 #[test]
 fn rank_tracker_and_solver_agree_on_a_group_span() {
-    let matrix = draw_matrix(Profile::DEFAULT, &mut create_rng(6));
+    let matrix = draw_matrix(Profile::DEFAULT.group_layout(), &mut create_rng(6));
     let rows = Vec::from_iter(matrix.rows());
     let mut tracker = RankTracker::new(32);
     for (slot, row) in rows[..8].iter().enumerate() {

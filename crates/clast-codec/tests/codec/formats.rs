@@ -14,7 +14,7 @@ fn values_round_trip_through_json_and_message_pack() {
     let values: Values = (
         Profile::DEFAULT,
         Profile::SMALL,
-        draw_matrix(Profile::SMALL, &mut create_rng(1)),
+        draw_matrix(Profile::SMALL.group_layout(), &mut create_rng(1)),
         hash_symbol(b"x"),
         AuditSeed::generate(),
     );

@@ -27,7 +27,7 @@ impl Fixture {
     fn new() -> Self {
         Self {
             key: TagKey::new(PROFILE, &[1; 32]),
-            matrix: draw_matrix(PROFILE, &mut create_rng(0)),
+            matrix: draw_matrix(PROFILE.group_layout(), &mut create_rng(0)),
         }
     }
 
@@ -38,7 +38,8 @@ impl Fixture {
         );
         let context = format!("chunk {chunk_index}").into_bytes();
         Record {
-            payload: Encoder::new(PROFILE, &self.matrix).encode(&symbols)[slot].to_vec(),
+            payload: Encoder::new(PROFILE.group_layout(), &self.matrix).encode(&symbols)[slot]
+                .to_vec(),
             tag: self.key.tag_fragments(&context, &self.matrix, &symbols)[slot],
             context,
         }

@@ -257,7 +257,7 @@ fn count_missing_writable_nodes(report: &StatusReport) -> usize {
 fn advise_on_writes(report: &StatusReport) -> Option<String> {
     let count = count_missing_writable_nodes(report);
     let mut site_clause = String::new();
-    if report.writable_node_count + count > report.profile.slot_count() {
+    if report.writable_node_count + count > report.profile.group_layout().slot_count() {
         let limit = report.profile.tolerance();
         site_clause = format!(", in sites that have fewer than {limit}");
     }
@@ -329,7 +329,10 @@ fn advise_on_space(report: &StatusReport) -> Option<String> {
 
 /// Applies if the layout itself depends on a site, which one group per site would end.
 fn advise_on_sites(report: &StatusReport) -> Option<String> {
-    let (site_count, node_count) = (report.profile.group_count(), report.profile.group_size());
+    let (site_count, node_count) = (
+        report.profile.group_count(),
+        report.profile.min_group_size(),
+    );
     let is_dependent =
         (report.sites.iter()).any(|site| site.is_needed_for_data || site.is_needed_for_quorum);
     (is_dependent && report.nodes_down == 0 && node_count <= report.profile.tolerance()).then(

@@ -138,7 +138,7 @@ pub(super) fn compute_loss_margin(
 }
 
 fn compute_chunk_margin(profile: Profile, usable_slots: &[usize]) -> i64 {
-    profile.tolerance() as i64 - (profile.slot_count() - usable_slots.len()) as i64
+    profile.tolerance() as i64 - (profile.group_layout().slot_count() - usable_slots.len()) as i64
 }
 
 fn list_available_slots<'a>(topology: &Topology, volume: &'a Volume) -> Vec<(usize, &'a Slot)> {
@@ -188,7 +188,10 @@ mod tests {
             .clone()
             .map(|id| Node::new(id, "", SiteId(0)))
             .collect();
-        let matrix = draw_certified_matrix(Profile::SMALL, &mut ChaCha8Rng::seed_from_u64(1));
+        let matrix = draw_certified_matrix(
+            Profile::SMALL.group_layout(),
+            &mut ChaCha8Rng::seed_from_u64(1),
+        );
         let slots = nodes.map(|id| Slot::new(id, Generation(1))).collect();
         let mut volume = Volume::new(VolumeId(1), Arc::new(matrix), slots);
         volume.committed_length = 100;

@@ -101,7 +101,8 @@ pub struct StatusReport {
 impl StatusReport {
     /// Returns how many nodes can fail before writes stop, or minus the number that writes lack.
     pub(super) fn count_spare_nodes(&self) -> i64 {
-        let surplus = self.writable_node_count as i64 - self.profile.slot_count() as i64;
+        let surplus =
+            self.writable_node_count as i64 - self.profile.group_layout().slot_count() as i64;
         self.site_spare_node_count.unwrap_or(surplus)
     }
 

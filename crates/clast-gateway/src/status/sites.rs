@@ -67,9 +67,10 @@ fn add_needed_sites(
         let is_remaining = |index: usize| slot_sites[index].is_some_and(|other| other != site);
         let group_ranks = (0..profile.group_count()).map(|group| {
             let slots = profile
+                .group_layout()
                 .group_slots(group)
                 .filter(|&index| is_remaining(index) && volume.slots[index].damaged.is_empty());
-            slots.count().min(profile.group_size() - 1)
+            slots.count().min(profile.min_group_size() - 1)
         });
         // Random rows with a spare dimension lack full rank with a probability of about 2^-16. That
         // does not justify an elimination for each volume and site in every report.

@@ -23,7 +23,7 @@ pub(super) fn describe_volume(
             site: holder
                 .map(|node| get_site_name(topology, node.site))
                 .unwrap_or_default(),
-            group: profile.group_of(index.as_usize()),
+            group: profile.group_layout().group_of(index.as_usize()),
             state: match slot.state {
                 _ if slot.is_available(topology) => SlotStatus::Active,
                 _ if active_transfers.contains(&index) => SlotStatus::Repairing,

@@ -59,8 +59,10 @@ impl Testbed {
         let is_explained = |kind: &str, loss: &serde_json::Value| {
             kind == "unreadable_ranges"
                 && UnreadableRange::deserialize(loss).is_ok_and(|range| {
-                    let (slot_count, tolerance) =
-                        (self.profile.slot_count(), self.profile.tolerance());
+                    let (slot_count, tolerance) = (
+                        self.profile.group_layout().slot_count(),
+                        self.profile.tolerance(),
+                    );
                     is_ambiguous_tail(slot_count, tolerance, &files, &range)
                 })
         };

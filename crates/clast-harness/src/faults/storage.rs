@@ -158,7 +158,7 @@ impl Volume {
     pub fn check_placement(&self, profile: Profile) -> anyhow::Result<()> {
         let nodes: HashSet<_> = self.slots.iter().map(|slot| &slot.node).collect();
         ensure!(
-            nodes.len() == profile.slot_count(),
+            nodes.len() == profile.group_layout().slot_count(),
             "its distinct holders are {nodes:?}"
         );
         for site in self.slots.iter().map(|slot| &slot.site) {
@@ -251,21 +251,23 @@ fn read_progress(path: &Path) -> Option<(u32, u64)> {
 
 /// Checks I1.
 pub(super) fn check_matrix(profile: Profile, matrix: &Matrix) -> anyhow::Result<()> {
-    let slot_count = profile.slot_count();
+    let slot_count = profile.group_layout().slot_count();
     for lost in 0..slot_count {
-        let group = profile.group_slots(profile.group_of(lost));
+        let group = profile
+            .group_layout()
+            .group_slots(profile.group_layout().group_of(lost));
         let ranks = [
             matrix.select_rows(group.clone()),
             matrix.select_rows(group.filter(|&slot| slot != lost)),
         ]
         .map(|rows| rows.compute_rank());
         ensure!(
-            ranks == [profile.group_size() - 1; 2],
+            ranks == [profile.min_group_size() - 1; 2],
             "the group has ranks {ranks:?} with and without slot {lost}"
         );
     }
     if slot_count > MAX_ENUMERATED_SLOT_COUNT {
-        return Ok(certify(profile, matrix)?);
+        return Ok(certify(profile.group_layout(), matrix)?);
     }
     for mask in
         (0_u32..1 << slot_count).filter(|mask| mask.count_ones() as usize == profile.tolerance())

@@ -198,7 +198,7 @@ impl RepairSpan<'_> {
         let weight = chain
             .hops
             .len()
-            .div_ceil(cluster.profile.group_size())
+            .div_ceil(cluster.profile.min_group_size())
             .max(1);
         let get_limit = || get_chain_limit(&cluster.get_view(), cluster.session.gateway);
         let window = &self.coordinator.chain_windows[self.class as usize];

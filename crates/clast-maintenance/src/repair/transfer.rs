@@ -53,6 +53,7 @@ pub(super) async fn run_transfers(
         let group = coordinator
             .cluster
             .profile
+            .group_layout()
             .group_of(transfer.slot.as_usize());
         groups
             .entry((group, transfer.audited_length))
@@ -415,7 +416,9 @@ impl<'a> GroupTransfer<'a> {
         self.failure_time = Instant::now();
         self.failure_count += 1;
         // More than damage in every slot and `tolerance` colluders can cause.
-        if self.failure_count > profile.slot_count() + (profile.tolerance() + 1).pow(2) {
+        if self.failure_count
+            > profile.group_layout().slot_count() + (profile.tolerance() + 1).pow(2)
+        {
             return Err(RepairError::NoProgress {
                 offset,
                 failure_count: self.failure_count,

@@ -17,7 +17,8 @@ use crate::error::Outcome;
 /// Returns whether the cluster created its first volume in too few sites for the limit, and has never
 /// had slack since.
 pub(super) fn is_former_pilot(view: &ReadView, profile: Profile) -> Outcome<bool> {
-    let are_too_few = |site_count: usize| site_count * profile.tolerance() < profile.slot_count();
+    let are_too_few =
+        |site_count: usize| site_count * profile.tolerance() < profile.group_layout().slot_count();
     if !count_initial_sites(view)?.is_some_and(are_too_few) {
         return Ok(false);
     }

@@ -76,7 +76,8 @@ pub(super) fn update_site_limit(
     if transaction.get_format_version() < FormatVersion::V17 {
         return Ok(());
     }
-    let is_pilot = get_site_slot_limit(profile, previous_counts) == profile.slot_count()
+    let is_pilot = get_site_slot_limit(profile, previous_counts)
+        == profile.group_layout().slot_count()
         && !VOLUME_HEADS.scan_page(transaction, (), (), 1)?.is_empty()
         && !RECOVERY_EPOCH.contains(transaction, ())?;
     let was_provisional = is_site_limit_provisional(transaction)?;
@@ -101,7 +102,8 @@ pub(super) fn initialize_site_limit(
         return Ok(());
     }
     let limit = get_site_slot_limit(profile, count_site_members(transaction)?);
-    let is_provisional = limit < profile.slot_count() && is_former_pilot(transaction, profile)?;
+    let is_provisional =
+        limit < profile.group_layout().slot_count() && is_former_pilot(transaction, profile)?;
     PROVISIONAL_SITE_LIMIT.put(transaction, (), &is_provisional)?;
     if is_provisional {
         record_change(transaction, Entity::ProvisionalSiteLimit)?;

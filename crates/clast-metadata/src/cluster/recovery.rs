@@ -239,7 +239,7 @@ pub(super) fn complete_slots(
     check_matrix_shape(&volume.matrix, profile)?;
     let slot_count = volume.slots.len();
     ensure_argument!(
-        slot_count == profile.slot_count(),
+        slot_count == profile.group_layout().slot_count(),
         "the volume has {slot_count} slots"
     );
     for index in 0..slot_count {
@@ -276,8 +276,8 @@ fn register_placeholder(
     volume: &Volume,
     index: usize,
 ) -> Outcome<NodeId> {
-    let group = profile.group_of(index);
-    let neighbours = volume.slots[profile.group_slots(group)].iter();
+    let group = profile.group_layout().group_of(index);
+    let neighbours = volume.slots[profile.group_layout().group_slots(group)].iter();
     let site = match neighbours.map(|slot| slot.node).find(|node| node.0 != 0) {
         Some(neighbour) => load_node(transaction, neighbour)?.site,
         None => {

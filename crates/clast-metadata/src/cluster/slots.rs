@@ -132,7 +132,8 @@ impl Command for AddSalvagedFile {
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<()> {
         let SalvagedFile { id, row, .. } = &self.file;
         ensure_argument!(
-            id.slot.as_usize() < profile.slot_count() && row.len() == profile.symbol_count(),
+            id.slot.as_usize() < profile.group_layout().slot_count()
+                && row.len() == profile.symbol_count(),
             "slot {} with {} coefficients does not fit the profile",
             id.slot,
             row.len()
@@ -140,7 +141,9 @@ impl Command for AddSalvagedFile {
         modify_volume(transaction, id.volume, |volume| {
             if !volume.salvaged_files.contains(&self.file) {
                 volume.salvaged_files.insert(0, self.file);
-                volume.salvaged_files.truncate(profile.slot_count());
+                volume
+                    .salvaged_files
+                    .truncate(profile.group_layout().slot_count());
             }
             Ok(())
         })?;

@@ -36,7 +36,7 @@ use crate::{LengthAdvance, Rejection, UniqueId};
 /// Certification (I1) takes too long for a state machine, so it is the proposing gateway's duty.
 pub(super) fn check_matrix_shape(matrix: &Matrix, profile: Profile) -> Outcome<()> {
     let shape = (matrix.row_count(), matrix.column_count());
-    let expected = (profile.slot_count(), profile.symbol_count());
+    let expected = (profile.group_layout().slot_count(), profile.symbol_count());
     ensure_argument!(
         shape == expected,
         "the matrix has shape {shape:?}, expected {expected:?}"
@@ -117,7 +117,7 @@ impl Command for CreateVolume {
         }
         check_lease(transaction, session)?;
         check_matrix_shape(&matrix, profile)?;
-        let slot_count = profile.slot_count();
+        let slot_count = profile.group_layout().slot_count();
         ensure_argument!(
             holders.len() == slot_count,
             "{} holders given, expected {slot_count}",

@@ -62,7 +62,7 @@ impl Fixture {
         let groups = Arc::new(LocalGroups::open(PROFILE));
         let client = connect_client(&groups, Role::Gateway, "gateway-1", "site-0");
         let session = client.register_gateway().await.unwrap();
-        let matrix = Arc::new(draw_matrix(PROFILE, &mut rand::rng()));
+        let matrix = Arc::new(draw_matrix(PROFILE.group_layout(), &mut rand::rng()));
         Self {
             groups,
             client,

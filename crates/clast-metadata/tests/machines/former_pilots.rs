@@ -23,7 +23,10 @@ async fn is_provisional_after_upgrade(steps: &[Step]) -> bool {
     let client = connect_client(&groups, Role::Gateway, "gateway-1", "site-0");
     let fixture = Fixture {
         session: client.register_gateway().await.unwrap(),
-        matrix: Arc::new(clast_codec::draw_matrix(PROFILE, &mut rand::rng())),
+        matrix: Arc::new(clast_codec::draw_matrix(
+            PROFILE.group_layout(),
+            &mut rand::rng(),
+        )),
         groups,
         client,
     };

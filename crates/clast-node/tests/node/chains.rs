@@ -61,7 +61,7 @@ impl TestChain {
             });
             hops.push(ChainHop {
                 peer: node.peer.clone(),
-                site: SiteId(PROFILE.group_of(slot) as u16),
+                site: SiteId(PROFILE.group_layout().group_of(slot) as u16),
                 slot_file: create_slot_id(slot, 1),
                 row: helper_rows[index].to_vec(),
                 weights: weights.collect(),

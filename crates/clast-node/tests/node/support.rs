@@ -50,7 +50,7 @@ impl TestVolume {
     /// Returns a volume with chunks of write epoch 1. Equal lengths give equal content.
     pub fn new(chunk_lengths: &[usize]) -> Self {
         let mut volume = Self {
-            matrix: draw_certified_matrix(PROFILE, &mut StdRng::seed_from_u64(1)),
+            matrix: draw_certified_matrix(PROFILE.group_layout(), &mut StdRng::seed_from_u64(1)),
             offsets: vec![0],
             chunks: Vec::new(),
             tag_key: TagKey::new(PROFILE, &[3; 32]),

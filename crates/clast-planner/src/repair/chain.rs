@@ -119,7 +119,9 @@ impl ChainPlanner<'_> {
         for target in targets {
             match self.plan_copy(target, &helpers) {
                 Some(chain) => chains.push(chain),
-                None => recoded_targets[self.profile.group_of(target.slot.as_usize())].push(target),
+                None => recoded_targets
+                    [self.profile.group_layout().group_of(target.slot.as_usize())]
+                .push(target),
             }
         }
         for group_targets in recoded_targets.iter().filter(|targets| !targets.is_empty()) {
@@ -171,7 +173,7 @@ impl ChainPlanner<'_> {
                 let node = self.topology.get_node(slot.node)?;
                 Some(Helper {
                     slot: index,
-                    group: self.profile.group_of(index.as_usize()),
+                    group: self.profile.group_layout().group_of(index.as_usize()),
                     node: node.id,
                     site: node.site,
                     is_quarantined: node.quarantined,
@@ -199,9 +201,14 @@ impl ChainPlanner<'_> {
     ) -> Result<Chain, UnrepairableRange> {
         sort_by_cost(self.profile, self.topology, &mut candidates, targets);
         let chain = self.plan_chain(targets, candidates.clone(), range)?;
-        let group = self.profile.group_of(targets[0].slot.as_usize());
+        let group = self
+            .profile
+            .group_layout()
+            .group_of(targets[0].slot.as_usize());
         let neighbours = candidates.iter().filter(|helper| helper.group == group);
-        if neighbours.count() + targets.len() >= self.profile.group_slots(group).len() {
+        if neighbours.count() + targets.len()
+            >= self.profile.group_layout().group_slots(group).len()
+        {
             // The group's check then saves one row in transit, and it needs every neighbour.
             return Ok(chain);
         }

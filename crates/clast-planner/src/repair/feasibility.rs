@@ -22,7 +22,7 @@ fn find_ranges(
             .iter_slots()
             .filter(|&(index, slot)| is_counted(index, slot)),
     );
-    let certified_count = profile.slot_count() - profile.tolerance();
+    let certified_count = profile.group_layout().slot_count() - profile.tolerance();
     if slots
         .iter()
         .filter(|(_, slot)| slot.damaged.is_empty())

@@ -29,7 +29,7 @@ pub(super) fn sort_by_cost(
     helpers: &mut [Helper],
     targets: &[&Target],
 ) {
-    let group = profile.group_of(targets[0].slot.as_usize());
+    let group = profile.group_layout().group_of(targets[0].slot.as_usize());
     let sites: Vec<_> = helpers.iter().map(|helper| helper.site).collect();
     helpers.sort_by_cached_key(|helper| {
         // Ties go to the groups that follow this one, which spreads the load over the sites.

@@ -214,7 +214,7 @@ fn groups_placed_during_a_site_outage_move_home() {
     cluster.modify_nodes(0..10, |node| node.liveness = Liveness::Up);
     cluster.apply_moves(Immediate);
     assert!(cluster.has_one_site_per_group());
-    assert_eq!(cluster.cross_site_move_count, 20 * PROFILE.group_size());
+    assert_eq!(cluster.cross_site_move_count, 20 * PROFILE.min_group_size());
 }
 
 #[test]

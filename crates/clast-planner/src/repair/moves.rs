@@ -136,7 +136,8 @@ impl<'a> MovePlanner<'a> {
         let is_improvement = if source.site == target.site {
             source.id != target.id && self.get_load(target, 0) < self.get_load(source, 1)
         } else {
-            self.assign_home_sites(volume)[self.profile.group_of(index)] == Some(target.site)
+            self.assign_home_sites(volume)[self.profile.group_layout().group_of(index)]
+                == Some(target.site)
         };
         source.is_draining() || (self.rebalancing != Rebalancing::Disabled && is_improvement)
     }
@@ -165,7 +166,7 @@ impl<'a> MovePlanner<'a> {
         let mut moves: Vec<Newcomer> = Vec::new();
         for (slot, _) in volume.iter_slots() {
             let index = slot.as_usize();
-            let home = home_sites[self.profile.group_of(index)];
+            let home = home_sites[self.profile.group_layout().group_of(index)];
             let Some(site) = home.filter(|_| slot_sites[index] != home) else {
                 continue;
             };
@@ -189,7 +190,7 @@ impl<'a> MovePlanner<'a> {
     /// Gives each group a site that is large enough for it: a site of its own where possible, and
     /// among those the one that already holds most of the group.
     fn assign_home_sites(&self, volume: &Volume) -> Vec<Option<SiteId>> {
-        let group_size = self.profile.group_size();
+        let group_size = self.profile.min_group_size();
         let mut candidates = Vec::new();
         for (group, slot_sites) in self.list_slot_sites(volume).chunks(group_size).enumerate() {
             for (&id, site) in &self.sites {

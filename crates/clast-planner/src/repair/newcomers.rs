@@ -170,7 +170,9 @@ fn is_in_group_site(
     slot: SlotIndex,
     node: NodeId,
 ) -> bool {
-    let group_slots = &volume.slots[profile.group_slots(profile.group_of(slot.as_usize()))];
+    let group_slots = &volume.slots[profile
+        .group_layout()
+        .group_slots(profile.group_layout().group_of(slot.as_usize()))];
     group_slots
         .iter()
         .any(|slot| get_site(topology, slot.node) == get_site(topology, node))

@@ -214,13 +214,20 @@ impl ChainPlanner<'_> {
             .iter()
             .filter(|(_, ranges)| ranges.covers(range))
         {
-            let group = self.profile.group_of(file.id.slot.as_usize());
-            let mut candidates = self.profile.group_slots(group).map(|index| Substitution {
-                slot: SlotIndex::from_usize(index),
-                file: file.id,
-                node: file.node,
-                row: file.row.clone(),
-            });
+            let group = self
+                .profile
+                .group_layout()
+                .group_of(file.id.slot.as_usize());
+            let mut candidates =
+                self.profile
+                    .group_layout()
+                    .group_slots(group)
+                    .map(|index| Substitution {
+                        slot: SlotIndex::from_usize(index),
+                        file: file.id,
+                        node: file.node,
+                        row: file.row.clone(),
+                    });
             // A chain can visit a node only once.
             let source = candidates.find(|source| {
                 assigned

@@ -54,13 +54,13 @@ impl RepairPriority {
 
     /// Returns whether slots are unavailable, and at most two more losses are tolerated.
     pub fn is_urgent(&self, profile: Profile) -> bool {
-        let loss_count = profile.slot_count() - self.available_slot_count;
+        let loss_count = profile.group_layout().slot_count() - self.available_slot_count;
         loss_count > 0 && loss_count + 2 >= profile.tolerance()
     }
 
     /// Returns whether at most one more loss is tolerated.
     pub fn is_critical(&self, profile: Profile) -> bool {
-        profile.slot_count() - self.available_slot_count + 1 >= profile.tolerance()
+        profile.group_layout().slot_count() - self.available_slot_count + 1 >= profile.tolerance()
     }
 }
 
@@ -181,8 +181,8 @@ impl<'a> RepairSchedule<'a> {
 
     /// Returns whether `site` has all group neighbours of the slot at `index`, and a spare node.
     fn is_repairable_within_site(&self, volume: &Volume, index: SlotIndex, site: SiteId) -> bool {
-        let group = self.profile.group_of(index.as_usize());
-        let neighbour_count = volume.slots[self.profile.group_slots(group)]
+        let group = self.profile.group_layout().group_of(index.as_usize());
+        let neighbour_count = volume.slots[self.profile.group_layout().group_slots(group)]
             .iter()
             .filter(|slot| slot.is_available(self.topology))
             .filter(|slot| get_site(self.topology, slot.node) == Some(site))
@@ -194,7 +194,7 @@ impl<'a> RepairSchedule<'a> {
             .filter(|node| node.site == site && node.is_writable())
             .count();
         let writable_node_count = self.writable_node_counts.get(&site).copied().unwrap_or(0);
-        neighbour_count + 1 == self.profile.group_size()
+        neighbour_count + 1 == self.profile.min_group_size()
             && writable_node_count > writable_holder_count
     }
 }

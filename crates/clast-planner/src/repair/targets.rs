@@ -123,7 +123,8 @@ fn draw_fresh_row(profile: Profile, matrix: &Matrix, slot: SlotIndex, draw_index
         .update(&draw_index.to_le_bytes())
         .finalize();
     let neighbour_rows: Vec<_> = profile
-        .group_slots(profile.group_of(slot.as_usize()))
+        .group_layout()
+        .group_slots(profile.group_layout().group_of(slot.as_usize()))
         .filter(|&index| index != slot.as_usize())
         .map(|index| matrix.row(index))
         .collect();

@@ -27,8 +27,12 @@ const DELAYS: RepairDelays = RepairDelays {
     site_outage_delay: Duration::from_secs(30),
 };
 
-static DEFAULT_MATRIX: LazyLock<Matrix> =
-    LazyLock::new(|| draw_certified_matrix(Profile::DEFAULT, &mut ChaCha8Rng::seed_from_u64(1)));
+static DEFAULT_MATRIX: LazyLock<Matrix> = LazyLock::new(|| {
+    draw_certified_matrix(
+        Profile::DEFAULT.group_layout(),
+        &mut ChaCha8Rng::seed_from_u64(1),
+    )
+});
 
 /// One volume with group `g` in site `g`.
 struct Cluster {
@@ -49,8 +53,8 @@ impl Cluster {
     }
 
     fn with_matrix(profile: Profile, matrix: Matrix, spare_count_per_site: usize) -> Self {
-        let slots =
-            (0..profile.slot_count() as u32).map(|index| Slot::new(NodeId(index), Generation(1)));
+        let slots = (0..profile.group_layout().slot_count() as u32)
+            .map(|index| Slot::new(NodeId(index), Generation(1)));
         let mut volume = Volume::new(VolumeId(1), Arc::new(matrix), slots.collect());
         volume.committed_length = VOLUME_LENGTH;
         let mut cluster = Self {
@@ -60,8 +64,8 @@ impl Cluster {
             constraints: ChainConstraints::default(),
             rng: ChaCha8Rng::seed_from_u64(2),
         };
-        for slot in 0..profile.slot_count() {
-            cluster.add_node(profile.group_of(slot));
+        for slot in 0..profile.group_layout().slot_count() {
+            cluster.add_node(profile.group_layout().group_of(slot));
         }
         for index in 0..spare_count_per_site * profile.group_count() {
             cluster.add_node(index % profile.group_count());
@@ -203,7 +207,7 @@ impl Cluster {
             self.volume.slots[target.slot.as_usize()] = Slot::new(target.node, Generation(2));
         }
         let holders: BTreeSet<_> = self.volume.slots.iter().map(|slot| slot.node).collect();
-        assert_eq!(holders.len(), self.profile.slot_count());
+        assert_eq!(holders.len(), self.profile.group_layout().slot_count());
     }
 
     fn count_site_slots(&self, site: u16) -> usize {
@@ -298,7 +302,7 @@ fn sources_send_within_their_group_when_one_site_has_all_groups() {
     cluster.fail_holders(0..3);
     let chain = cluster.plan_single_chain();
     assert!(chain.hops.iter().any(Hop::is_source));
-    let get_group = |hop: &Hop| cluster.profile.group_of(hop.slot.as_usize());
+    let get_group = |hop: &Hop| cluster.profile.group_layout().group_of(hop.slot.as_usize());
     for pair in chain.hops.windows(2).filter(|pair| pair[0].is_source()) {
         assert_eq!(get_group(&pair[0]), get_group(&pair[1]));
     }
@@ -493,25 +497,30 @@ fn churn_keeps_every_matrix_certified_in_both_modes() {
     let profile = Profile::SMALL;
     for mode in [RepairMode::Systematic, RepairMode::Fresh] {
         let mut rng = ChaCha8Rng::seed_from_u64(4);
-        let mut cluster =
-            Cluster::with_matrix(profile, draw_certified_matrix(profile, &mut rng), 0);
+        let mut cluster = Cluster::with_matrix(
+            profile,
+            draw_certified_matrix(profile.group_layout(), &mut rng),
+            0,
+        );
         for _ in 0..300 {
             let loss_count = rng.random_range(1..=profile.tolerance());
-            for slot in sample(&mut rng, profile.slot_count(), loss_count) {
+            for slot in sample(&mut rng, profile.group_layout().slot_count(), loss_count) {
                 cluster.fail_holders([slot]);
-                cluster.add_node(profile.group_of(slot));
+                cluster.add_node(profile.group_layout().group_of(slot));
             }
             let matrix = cluster.volume.matrix.clone();
             let targets = (0..100)
                 .map(|draw_index| cluster.draw_due_targets(Some(mode), draw_index))
-                .find(|targets| certify(profile, &apply_targets(&matrix, targets)).is_ok())
+                .find(|targets| {
+                    certify(profile.group_layout(), &apply_targets(&matrix, targets)).is_ok()
+                })
                 .unwrap();
             cluster.plan_and_verify(&targets, 0..VOLUME_LENGTH);
             cluster.commit_targets(&targets);
             assert_eq!(cluster.assess_volume(), None);
         }
         let matrix = &cluster.volume.matrix;
-        let unit_row_count = (0..profile.slot_count())
+        let unit_row_count = (0..profile.group_layout().slot_count())
             .filter_map(|slot| matrix.unit_symbol(slot))
             .count();
         let expected = if mode == RepairMode::Fresh {

@@ -152,7 +152,8 @@ impl Simulation {
             // Repair relies on `certify_update`. The complete search checks that shortcut.
             if outcome.matrix != *task.volume.matrix {
                 counts.new_matrix_count += 1;
-                counts.certified_count += u64::from(certify(profile, &outcome.matrix).is_ok());
+                counts.certified_count +=
+                    u64::from(certify(profile.group_layout(), &outcome.matrix).is_ok());
             }
         }
         (self.cluster).commit_repair(volume_index, &newcomers, outcome.matrix);

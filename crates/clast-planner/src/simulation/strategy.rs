@@ -62,10 +62,10 @@ impl Strategy {
 
     pub(super) fn draw_initial_matrix(self, profile: Profile, rng: &mut impl Rng) -> Matrix {
         if let Self::Certified { .. } = self {
-            return draw_certified_matrix(profile, rng);
+            return draw_certified_matrix(profile.group_layout(), rng);
         }
-        let mut matrix = Matrix::zero(profile.slot_count(), profile.symbol_count());
-        (0..profile.slot_count()).for_each(|slot| rng.fill(matrix.row_mut(slot)));
+        let mut matrix = Matrix::zero(profile.group_layout().slot_count(), profile.symbol_count());
+        (0..profile.group_layout().slot_count()).for_each(|slot| rng.fill(matrix.row_mut(slot)));
         matrix
     }
 }
@@ -99,7 +99,11 @@ pub(super) struct RepairOutcome {
 
 impl RepairTask<'_> {
     pub fn classify_loss(&self) -> LossClass {
-        let get_group = |newcomer: &Newcomer| self.profile.group_of(newcomer.slot.as_usize());
+        let get_group = |newcomer: &Newcomer| {
+            self.profile
+                .group_layout()
+                .group_of(newcomer.slot.as_usize())
+        };
         let group_count = BTreeSet::from_iter(self.newcomers.iter().map(get_group)).len();
         match self.newcomers.len() {
             1 => LossClass::Single,
@@ -157,7 +161,7 @@ impl RepairTask<'_> {
             let targets =
                 draw_targets(profile, topology, volume, newcomers, Some(mode), draw_index);
             let updated = apply_targets(&volume.matrix, &targets);
-            if certify_update(profile, &volume.matrix, &updated).is_ok() {
+            if certify_update(profile.group_layout(), &volume.matrix, &updated).is_ok() {
                 break targets;
             }
             outcome.rejected_draw_count += 1;

@@ -17,7 +17,10 @@ static CODES: LazyLock<[(Profile, Matrix); 3]> = LazyLock::new(|| {
             let chunk_size = symbol_count * 192;
             let profile =
                 Profile::new(symbol_count, group_count, group_size, tolerance, chunk_size).unwrap();
-            (profile, draw_certified_matrix(profile, &mut rng))
+            (
+                profile,
+                draw_certified_matrix(profile.group_layout(), &mut rng),
+            )
         },
     )
 });
@@ -29,11 +32,11 @@ fn encode_and_decode(
     stripe: &[u8],
     rng: &mut ChaCha8Rng,
 ) -> Vec<Vec<Vec<u8>>> {
-    let mut slots = Vec::from_iter(0..profile.slot_count());
+    let mut slots = Vec::from_iter(0..profile.group_layout().slot_count());
     slots.shuffle(rng);
     let symbols = Vec::from_iter(0..profile.symbol_count());
     let plan = DecodePlan::new(matrix, &slots[profile.tolerance()..], &symbols).unwrap();
-    let encoder = Encoder::new(*profile, matrix);
+    let encoder = Encoder::new(profile.group_layout(), matrix);
     Vec::from_iter((0..layout.geometry().depth()).map(|index| {
         let mut chunk = vec![0xff; layout.chunk_length()];
         layout.fill_chunk(stripe, index, &mut chunk);

@@ -110,7 +110,7 @@ impl RaftHost {
             },
             may_vote: identity.may_vote,
             voter_count: config.voter_count,
-            slot_count: profile.slot_count(),
+            slot_count: profile.min_slot_count(),
             client: RaftClient::with_peers(peers.clone(), bundle, get_path("peers")),
             replicas_directory: config.directory.join(REPLICAS_DIRECTORY),
             tombstones: RwLock::new(tombstones.unwrap_or_default()),

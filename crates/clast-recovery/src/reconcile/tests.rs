@@ -11,7 +11,7 @@ const PROFILE: Profile = Profile::SMALL;
 /// An entry of 100 bytes in write epoch 1, whose nine files all have `runs`.
 fn create_evidence(runs: &[(u32, Range<u64>)]) -> Evidence {
     let matrix = Arc::new(draw_certified_matrix(
-        PROFILE,
+        PROFILE.group_layout(),
         &mut ChaCha8Rng::seed_from_u64(1),
     ));
     let slots = (1..=9).map(|number| Slot::new(NodeId(number), Generation(number.into())));
@@ -133,7 +133,7 @@ fn holder_that_missed_the_first_append_keeps_its_slot() {
 fn volume_is_empty_only_if_more_files_than_the_tolerance_witness_it() {
     let mut evidence = create_evidence(&[]);
     Arc::make_mut(evidence.entry.as_mut().unwrap()).committed_length = 0;
-    for witness_count in (0..PROFILE.slot_count()).rev() {
+    for witness_count in (0..PROFILE.group_layout().slot_count()).rev() {
         evidence.files[witness_count].witnessed_length = None;
         let reconciled = evidence.reconcile_volume().unwrap();
         assert_eq!(
@@ -211,7 +211,7 @@ fn hole_is_unreferenced_only_if_absent_files_cannot_fill_it() {
 #[test]
 fn unknown_volume_is_provisional_unless_its_files_have_full_rank() {
     let complete = create_evidence(&[(1, 0..100)]);
-    for mask in 1..1_u32 << PROFILE.slot_count() {
+    for mask in 1..1_u32 << PROFILE.group_layout().slot_count() {
         let has_file = |SlotIndex(slot)| mask & (1 << slot) != 0;
         let mut files = complete.files.clone();
         files.retain(|file| has_file(file.id.slot));
@@ -237,7 +237,7 @@ fn unknown_volume_is_provisional_unless_its_files_have_full_rank() {
             (rank == 4, rank < 4),
             "files {mask:#b}"
         );
-        certify(PROFILE, &volume.matrix).unwrap();
+        certify(PROFILE.group_layout(), &volume.matrix).unwrap();
         assert!(
             volume
                 .iter_slots()
@@ -315,7 +315,7 @@ fn retained_file_counts_unless_its_node_lacks_it_and_most_other_slots_have_the_h
 fn hole_is_explained_only_if_more_files_than_the_tolerance_extend_beyond_it() {
     let mut evidence = create_evidence(&[(1, 0..150), (1, 200..300)]);
     evidence.files[0].witnessed_length = Some(150);
-    for witness_count in (1..PROFILE.slot_count() - 1).rev() {
+    for witness_count in (1..PROFILE.group_layout().slot_count() - 1).rev() {
         evidence.files[witness_count + 1].witnessed_length = None;
         let holes = evidence.reconcile_volume().unwrap().explained_holes;
         assert_eq!(

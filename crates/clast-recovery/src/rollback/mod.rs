@@ -78,7 +78,11 @@ impl HistoryChecker {
             // Requests wait for the first round, which needs all but `tolerance` nodes.
             let required_count = match std::mem::take(&mut is_first_round) {
                 true => {
-                    view.topology().nodes().len().max(profile.slot_count()) - profile.tolerance()
+                    view.topology()
+                        .nodes()
+                        .len()
+                        .max(profile.group_layout().slot_count())
+                        - profile.tolerance()
                 }
                 false => new_nodes.len(),
             };
@@ -106,7 +110,7 @@ impl HistoryChecker {
             let is_complete = are_shards_checked
                 && !has_failed
                 && (&listed_nodes | &last_survey.incomplete_nodes).len() + profile.tolerance()
-                    >= nodes.len().max(profile.slot_count());
+                    >= nodes.len().max(profile.group_layout().slot_count());
             let mut delay = POLL_INTERVAL;
             if is_complete || Instant::now() >= deadline {
                 delay = MIN_CHECK_INTERVAL;

@@ -127,8 +127,11 @@ impl Tail<'_> {
         {
             return Ok(Vec::new());
         }
-        self.commit_records(cluster, profile.slot_count() - self.count_later_files())
-            .await
+        self.commit_records(
+            cluster,
+            profile.group_layout().slot_count() - self.count_later_files(),
+        )
+        .await
     }
 
     /// Commits the tail as unreferenced, up to the last decodable record that `file_count` files cover.
@@ -147,7 +150,7 @@ impl Tail<'_> {
             let subject = AuditSubject::for_slot(volume, header.slot_file.slot, node);
             audits.push(find_proven_ranges(cluster, subject, range.clone()));
         }
-        let mut proven = vec![RangeSet::default(); profile.slot_count()];
+        let mut proven = vec![RangeSet::default(); profile.group_layout().slot_count()];
         let mut silent_holders = Vec::new();
         for (result, (node, header)) in join_all(audits).await.into_iter().zip(&self.files) {
             match result {

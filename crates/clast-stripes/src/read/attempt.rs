@@ -88,7 +88,7 @@ impl<'a, H: Holders> Attempt<'a, H> {
         budget: &'a RecoveryBudget,
         metrics: &'a ReadMetrics,
     ) -> Self {
-        let slot_count = window.profile.slot_count();
+        let slot_count = window.profile.group_layout().slot_count();
         Self {
             holders,
             window,

@@ -26,7 +26,7 @@ static CODE: LazyLock<(Profile, Matrix)> = LazyLock::new(|| {
     let profile = Profile::new(32, 6, 8, 10, CHUNK_SIZE).unwrap();
     (
         profile,
-        draw_certified_matrix(profile, &mut ChaCha8Rng::seed_from_u64(1)),
+        draw_certified_matrix(profile.group_layout(), &mut ChaCha8Rng::seed_from_u64(1)),
     )
 });
 

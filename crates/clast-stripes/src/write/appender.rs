@@ -113,7 +113,7 @@ impl Appender {
         let (write_epoch, length) = (volume.current_write_epoch(), volume.committed_length);
         let mut appender = Self {
             peers: peers.collect::<Result<_, _>>()?,
-            encoder: Encoder::new(cluster.profile, &volume.matrix),
+            encoder: Encoder::new(cluster.profile.group_layout(), &volume.matrix),
             cluster,
             peer_health,
             volume,

@@ -126,7 +126,9 @@ fn measure_planning(view: &ClusterView) {
     );
     let start = Instant::now();
     for (certified, updated) in &samples {
-        std::hint::black_box(clast_codec::certify_update(PROFILE, certified, updated).is_ok());
+        std::hint::black_box(
+            clast_codec::certify_update(PROFILE.group_layout(), certified, updated).is_ok(),
+        );
     }
     let mean = start.elapsed() / samples.len().max(1) as u32;
     print_result(

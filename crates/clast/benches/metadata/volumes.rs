@@ -20,10 +20,11 @@ const REPAIRED_FRACTION: f64 = 0.35;
 /// Redraws some coded rows of `template` as repair would, so that few volumes share a matrix.
 fn draw_repaired_matrix(template: &Matrix) -> Matrix {
     let mut matrix = template.clone();
-    for slot in 0..PROFILE.slot_count() {
+    for slot in 0..PROFILE.group_layout().slot_count() {
         if matrix.unit_symbol(slot).is_none() && rand::random_bool(REPAIRED_FRACTION) {
             let neighbours = PROFILE
-                .group_slots(PROFILE.group_of(slot))
+                .group_layout()
+                .group_slots(PROFILE.group_layout().group_of(slot))
                 .filter(|&index| index != slot);
             let rows = Vec::from_iter(neighbours.map(|index| matrix.row(index)));
             let row = draw_combination(&rows, &mut rand::rng());
@@ -40,8 +41,10 @@ fn iter_placements(cluster: &Cluster) -> impl Iterator<Item = Vec<NodeId>> {
         let mut holders = Vec::new();
         for site in slot_counts.chunks_mut(cluster.nodes.len() / PROFILE.group_count()) {
             site.shuffle(&mut rand::rng());
-            site.select_nth_unstable_by_key(PROFILE.group_size(), |&(slot_count, _)| slot_count);
-            for (slot_count, node) in &mut site[..PROFILE.group_size()] {
+            site.select_nth_unstable_by_key(PROFILE.min_group_size(), |&(slot_count, _)| {
+                slot_count
+            });
+            for (slot_count, node) in &mut site[..PROFILE.min_group_size()] {
                 *slot_count += 1;
                 holders.push(*node);
             }
@@ -87,7 +90,10 @@ async fn load_volume(
 pub async fn load_volumes(cluster: &Cluster, volume_count: u64) -> anyhow::Result<()> {
     let client = &cluster.client;
     let session = retry_request(|| client.register_gateway()).await?;
-    let matrix = Arc::new(draw_certified_matrix(PROFILE, &mut rand::rng()));
+    let matrix = Arc::new(draw_certified_matrix(
+        PROFILE.group_layout(),
+        &mut rand::rng(),
+    ));
     let template = retry_request(|| client.set_template_matrix(matrix.clone())).await?;
     let mut tasks = stream::iter(iter_placements(cluster).take(volume_count as usize))
         .map(|holders| {

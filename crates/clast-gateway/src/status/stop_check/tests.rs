@@ -37,10 +37,11 @@ impl Fixture {
             damaged_replicas: Default::default(),
             full_members: Default::default(),
         };
-        let matrix = draw_certified_matrix(profile, &mut ChaCha8Rng::seed_from_u64(1));
+        let matrix =
+            draw_certified_matrix(profile.group_layout(), &mut ChaCha8Rng::seed_from_u64(1));
         let slots = nodes
             .clone()
-            .take(profile.slot_count())
+            .take(profile.group_layout().slot_count())
             .map(|node| Slot::new(node.id, Generation(1)));
         let mut volume = Volume::new(VolumeId(1), Arc::new(matrix), slots.collect());
         volume.committed_length = 100;

@@ -9,7 +9,7 @@ use super::*;
 const PROFILE: Profile = Profile::SMALL;
 
 fn create_volume() -> Volume {
-    let matrix = draw_certified_matrix(PROFILE, &mut rand::rng());
+    let matrix = draw_certified_matrix(PROFILE.group_layout(), &mut rand::rng());
     let create_slot = |index| Slot {
         node: format!("node-{index}"),
         site: String::new(),
@@ -26,7 +26,9 @@ fn create_volume() -> Volume {
         unreferenced: Vec::new(),
         is_unreconciled: false,
         owner: None,
-        slots: (0..PROFILE.slot_count()).map(create_slot).collect(),
+        slots: (0..PROFILE.group_layout().slot_count())
+            .map(create_slot)
+            .collect(),
         transfers: Vec::new(),
     }
 }

@@ -60,7 +60,7 @@ impl MockVolume {
         let mut volume = Self {
             profile,
             matrix,
-            slot_files: vec![Vec::new(); profile.slot_count()],
+            slot_files: vec![Vec::new(); profile.group_layout().slot_count()],
             metrics: ReadMetrics::register_in(&mut Default::default()),
             stripes: StripeList::default(),
             faults: HashMap::new(),
@@ -173,7 +173,7 @@ impl Holders for MockHolders<'_> {
     }
 
     fn estimate_costs(&self) -> Vec<Duration> {
-        let slots = 0..self.volume.profile.slot_count() as u64;
+        let slots = 0..self.volume.profile.group_layout().slot_count() as u64;
         slots
             .map(|slot| Duration::from_millis(slot * 7 % 11))
             .collect()

@@ -99,9 +99,9 @@ impl DevCluster {
         let node_count = options.nodes.unwrap_or(60);
         let site_count = options.sites.unwrap_or(6);
         ensure!(
-            usize::from(node_count) >= profile.slot_count(),
+            usize::from(node_count) >= profile.group_layout().slot_count(),
             "--nodes is {node_count}, but the profile needs at least {}; see --profile",
-            profile.slot_count()
+            profile.group_layout().slot_count()
         );
         ensure!(
             site_count <= node_count,

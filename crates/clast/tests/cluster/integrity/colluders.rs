@@ -95,7 +95,7 @@ async fn run_round(fixture: &Fixture, colluders: &[String], rng: &mut StdRng) ->
         polluted_holders.is_empty(),
         "after the loss of {} of {} slots, {} slots on {} honest nodes are polluted: {polluted_holders:?}",
         losses.len(),
-        volumes.len() * fixture.profile.slot_count(),
+        volumes.len() * fixture.profile.group_layout().slot_count(),
         polluted_holders.len(),
         BTreeSet::from_iter(&polluted_holders).len()
     );
@@ -236,7 +236,7 @@ async fn measure_spread(fixture: &Fixture) -> Vec<usize> {
     let mut polluted_counts = vec![lose_slots(&[0]).await];
     fixture.cluster.clear_fault(liar, "forgery");
     for group in (0..profile.group_count()).rev() {
-        let first_slot = profile.group_slots(group).start;
+        let first_slot = profile.group_layout().group_slots(group).start;
         polluted_counts.push(lose_slots(&[first_slot + 1, first_slot + 2]).await);
     }
     polluted_counts

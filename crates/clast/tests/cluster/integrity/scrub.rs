@@ -108,7 +108,7 @@ async fn measure_revealed_rank(fixture: &Fixture, indices: Range<usize>) -> usiz
         "lost slots {indices:?}: nodes received {row_count} rows of each chunk, and the highest rank is {max_rank}"
     );
     assert_eq!(row_counts.len(), fixture.get_records(volume).len());
-    assert!(row_count >= indices.len() * (fixture.profile.group_size() - 1));
+    assert!(row_count >= indices.len() * (fixture.profile.min_group_size() - 1));
     max_rank
 }
 
