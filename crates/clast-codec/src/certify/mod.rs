@@ -20,6 +20,7 @@
 mod cover;
 mod plan;
 mod search;
+mod site;
 mod superset;
 mod table;
 #[cfg(test)]
@@ -39,13 +40,21 @@ pub enum CertifyError {
         /// The matrix's column count.
         column_count: usize,
     },
-    /// Some `group_size - 1` rows of a group are not a basis of the group's span.
+    /// The rows of a group do not form a local check.
     #[error("removing one row of group {group} does not always leave a basis of the group's span")]
     Group {
         /// The first such group.
         group: usize,
     },
-    /// A loss within the tolerance makes chunks undecodable.
+    /// The rows of a cross group do not form a local check.
+    #[error(
+        "removing one row of cross group {cross_group} does not always leave a basis of its span"
+    )]
+    CrossGroup {
+        /// The first such cross group.
+        cross_group: usize,
+    },
+    /// A loss that [`Layout::is_tolerated`] makes chunks undecodable.
     #[error("the rank is below symbol_count without slots {slots:?}")]
     FatalLoss {
         /// One such loss, in ascending order. It is empty if the whole matrix lacks full rank.
@@ -53,8 +62,9 @@ pub enum CertifyError {
     },
 }
 
-/// Proves that any `group_size - 1` rows of a group are a basis of that group's span, and that
-/// `matrix` keeps full rank without any `tolerance` rows.
+/// Proves that the rows of each group and cross group have exactly one dependency, with no zero
+/// coefficient, and that `matrix` keeps full rank without any `tolerance` rows, and without any
+/// whole group and `site_tolerance` other rows.
 ///
 /// The answer is exact and deterministic, and does not depend on the [`Kernel`].
 pub fn certify(layout: Layout, matrix: &Matrix) -> Result<(), CertifyError> {
@@ -93,8 +103,15 @@ fn certify_with_kernel(
     changed_slot: Option<usize>,
 ) -> Result<(), CertifyError> {
     check_shape(layout, matrix)?;
-    let local_coefficients = compute_local_checks(layout, matrix)?;
-    let mut checks = compute_global_checks(layout, matrix)?;
+    let local_coefficients = compute_group_coefficients(layout, matrix)?;
+    let mut checks = compute_checks(matrix)?;
+    if let Some(slots) = site::find_fatal_site_loss(kernel, layout, &checks) {
+        let slots = slots.iter().collect();
+        return Err(CertifyError::FatalLoss { slots });
+    }
+    // The last row of a group depends on earlier rows, so it occurs in exactly one dependency,
+    // which the group's local check replaces. The others are the global checks.
+    checks.retain(|check| layout.iter_groups().all(|slots| check[slots.end - 1] == 0));
     for check in &mut checks {
         for (element, &coefficient) in check.iter_mut().zip(&local_coefficients) {
             *element = field::multiply(*element, field::invert(coefficient));
@@ -121,30 +138,35 @@ fn check_shape(layout: Layout, matrix: &Matrix) -> Result<(), CertifyError> {
     }
 }
 
-/// Returns each slot's coefficient in the only dependency among the rows of its group.
-fn compute_local_checks(layout: Layout, matrix: &Matrix) -> Result<Vec<u8>, CertifyError> {
+/// Returns the only dependency among the rows of `slots`, if it has no zero coefficient.
+fn compute_local_check(matrix: &Matrix, slots: impl Iterator<Item = usize>) -> Option<Vec<u8>> {
+    let rows = matrix.select_rows(slots);
+    let checks = Solver::new(rows.column_count(), rows.rows()).into_dependencies();
+    let [check] = checks.try_into().ok()?;
+    (!check.contains(&0)).then_some(check)
+}
+
+/// Verifies every local check, and returns each slot's coefficient in that of its group.
+fn compute_group_coefficients(layout: Layout, matrix: &Matrix) -> Result<Vec<u8>, CertifyError> {
     let mut coefficients = Vec::new();
-    for group in 0..layout.group_count() {
-        let rows = layout.group_slots(group).map(|slot| matrix.row(slot));
-        match &Solver::new(matrix.column_count(), rows).into_dependencies()[..] {
-            [check] if !check.contains(&0) => coefficients.extend_from_slice(check),
-            _ => return Err(CertifyError::Group { group }),
-        }
+    for (group, slots) in layout.iter_groups().enumerate() {
+        let check = compute_local_check(matrix, slots);
+        coefficients.extend(check.ok_or(CertifyError::Group { group })?);
+    }
+    for cross_group in 0..layout.cross_group_count() {
+        compute_local_check(matrix, layout.cross_group_slots(cross_group))
+            .ok_or(CertifyError::CrossGroup { cross_group })?;
     }
     Ok(coefficients)
 }
 
-/// Returns the checks that complete the local ones to a basis of all dependencies among the rows.
-fn compute_global_checks(layout: Layout, matrix: &Matrix) -> Result<Vec<Vec<u8>>, CertifyError> {
+/// Returns a basis of all dependencies among the rows.
+fn compute_checks(matrix: &Matrix) -> Result<Vec<Vec<u8>>, CertifyError> {
     let solver = Solver::new(matrix.column_count(), matrix.rows());
-    if solver.rank() < layout.symbol_count() {
+    if solver.rank() < matrix.column_count() {
         return Err(CertifyError::FatalLoss { slots: Vec::new() });
     }
-    // The last row of a group depends on earlier rows, so it occurs in exactly one dependency,
-    // which the group's local check replaces.
-    let mut checks = solver.into_dependencies();
-    checks.retain(|check| layout.iter_groups().all(|slots| check[slots.end - 1] == 0));
-    Ok(checks)
+    Ok(solver.into_dependencies())
 }
 
 /// Adds pseudorandom multiples of the checks to each other, which preserves their span.

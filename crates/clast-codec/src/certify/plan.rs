@@ -19,7 +19,8 @@ use crate::profile::count_subsets;
 
 /// The fixed cost of visiting a prefix, in units of the cost of hashing one column.
 const PREFIX_COST: u64 = 200;
-/// Blocks leave at least this many checks, so that few columns are parallel by chance.
+/// Blocks leave at least this many checks, so that few columns are parallel by chance. They also leave
+/// a third of the cross groups' checks, which are zero in most columns.
 const MIN_REMAINING_CHECKS: usize = 3;
 /// Bounds the recursion that decides whether a dependent superset contains a fatal loss.
 const MAX_EXTRA_SLOTS: usize = 4;
@@ -208,8 +209,9 @@ impl Planner {
             Vec::from_iter(groups.map(|group| [group, prefix_shape[group], prefix_shape[group]]));
         let difference_count = prefix_shape.iter().sum::<usize>() - keys.len();
         let check_count = self.layout.slot_count() - self.groups.len() - self.layout.symbol_count();
+        let remaining_count = MIN_REMAINING_CHECKS + self.layout.cross_group_count() / 3;
         for _ in 0..check_count
-            .saturating_sub(difference_count + MIN_REMAINING_CHECKS)
+            .saturating_sub(difference_count + remaining_count)
             .min(MAX_EXTRA_SLOTS)
         {
             let best_key = keys.iter_mut().min_by_key(|&&mut [group, count, size]| {

@@ -15,6 +15,10 @@ pub(super) fn find_fatal_loss(
     checks: &[Vec<u8>],
     plan: &Plan,
 ) -> Option<Vec<usize>> {
+    let table = Table::new(checks.len(), plan.pairs.len(), |row, column| {
+        let [first, second] = plan.pairs[column];
+        checks[row][first] ^ checks[row][second]
+    });
     let mut search = Search {
         kernel,
         layout,
@@ -24,7 +28,7 @@ pub(super) fn find_fatal_loss(
             .iter()
             .map(|[first, second]| 1 << first | 1 << second)
             .collect(),
-        tables: vec![Table::new(checks, &plan.pairs); checks.len() + 1],
+        tables: vec![table; checks.len() + 1],
         candidates: Vec::new(),
         max_added_slots: 0,
         keys: vec![[0; LINE_LENGTH]; plan.pairs.len().div_ceil(LINE_LENGTH)],

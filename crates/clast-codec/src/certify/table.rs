@@ -1,10 +1,10 @@
-//! The differences between points, modulo the differences of a prefix.
+//! Columns of a check matrix, modulo the columns of a prefix.
 
 use crate::kernel::{Aligned, Elimination, LINE_LENGTH, Line, Ratios};
 use crate::profile::MAX_SLOT_COUNT;
 use crate::{Kernel, field};
 
-/// A matrix with one row per remaining check and one column per pair of slots.
+/// A matrix with one row per remaining check and one column per slot or pair of slots.
 #[derive(Clone)]
 pub(super) struct Table {
     lines: Vec<Line>,
@@ -13,19 +13,23 @@ pub(super) struct Table {
 }
 
 impl Table {
-    pub(super) fn new(checks: &[Vec<u8>], pairs: &[[usize; 2]]) -> Self {
-        let lines_per_row = pairs.len().div_ceil(LINE_LENGTH);
-        let mut lines = vec![Aligned([0; LINE_LENGTH]); checks.len() * lines_per_row];
-        for (row, check) in checks.iter().enumerate() {
-            for (column, &[first, second]) in pairs.iter().enumerate() {
+    pub(super) fn new(
+        row_count: usize,
+        column_count: usize,
+        get_element: impl Fn(usize, usize) -> u8,
+    ) -> Self {
+        let lines_per_row = column_count.div_ceil(LINE_LENGTH);
+        let mut lines = vec![Aligned([0; LINE_LENGTH]); row_count * lines_per_row];
+        for row in 0..row_count {
+            for column in 0..column_count {
                 lines[row * lines_per_row + column / LINE_LENGTH].0[column % LINE_LENGTH] =
-                    check[first] ^ check[second];
+                    get_element(row, column);
             }
         }
         Self {
             lines,
             lines_per_row,
-            row_count: checks.len(),
+            row_count,
         }
     }
 
