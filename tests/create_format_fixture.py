@@ -19,7 +19,7 @@ import numpy as np
 from obspy import Stream, Trace, UTCDateTime
 
 from support.cluster import Cluster, start_cluster, wait_until
-from support.raw_http import SignedRequest
+from support.raw_http import SignedRequest, send_request
 from support.records import FILE_DATA, collect_new_records, corrupt_records, list_records
 from support.s3 import MIB, Upload, generate_bytes
 
@@ -171,18 +171,38 @@ def populate_cluster(cluster: Cluster, fragment_directory: Path) -> dict:
     }
 
 
+def store_unrestricted_keys(cluster: Cluster) -> dict:
+    """Store keys and metadata that only programs up to format 2 accept, and return them."""
+    keys = ["a\x1b", "a b", "a\ue000", "a\ufffe", "b"]
+    metadata = {f"name{index}": "value" for index in range(120)}
+    client = cluster.create_client()
+    client.create_bucket(Bucket="archive")
+    for key in keys:
+        parameters = {"Bucket": "archive", "Key": key, "Metadata": metadata}
+        url = client.generate_presigned_url("put_object", parameters)
+        assert send_request("PUT", url, {}, b"data").status == 200
+    return {"keys": keys, "metadata": metadata}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the clast binary that writes the cluster")
     parser.add_argument("output", type=Path, help="the .tar.xz file to create")
+    parser.add_argument(
+        "--unrestricted-keys", action="store_true", help="store only keys that are now refused"
+    )
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         with start_cluster(arguments.binary, directory / "cluster", *CLUSTER_OPTIONS) as cluster:
-            expected = populate_cluster(cluster, directory / "fragments")
+            members = ["cluster/dev.json", "cluster/credentials", "cluster/data"]
+            if arguments.unrestricted_keys:
+                expected = store_unrestricted_keys(cluster)
+            else:
+                expected = populate_cluster(cluster, directory / "fragments")
+                members.append("fragments")
             (directory / "expected.json").write_text(json.dumps(expected, indent=2))
             cluster.run_dev_command("down")
-            members = ["cluster/dev.json", "cluster/credentials", "cluster/data", "fragments"]
             # The large dictionary of level 9 spans the replicas, which are nearly equal.
             command = ["tar", "--create", "--use-compress-program=xz -9 -T1", "--sparse"]
             # A ballast file is random, and a node creates it again.

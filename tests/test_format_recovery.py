@@ -14,7 +14,7 @@ from support.records import recover_cluster
 from support.s3 import expect_error, read_object
 
 # The only released range of a fixture, if it is the first chunk of the revised key, in volume 1.
-REPLACED_CHUNKS = {version: {"start": 1_638_912, "end": 1_640_960} for version in [15, 16, 17]}
+REPLACED_CHUNKS = {version: {"start": 1_638_912, "end": 1_640_960} for version in [15, 16, 17, 18]}
 
 
 def assert_attributes_are_recovered(cluster: Cluster) -> None:

@@ -231,3 +231,7 @@ class TestFormat16(TestFormat15):
 
 class TestFormat17(TestFormat15):
     version = 17
+
+
+class TestFormat18(TestFormat15):
+    version = 18

@@ -1,11 +1,13 @@
 """Every accepted key and its metadata can be listed and read."""
 
+import json
 from xml.etree import ElementTree
 
 import pytest
 from botocore.config import Config
 
 from support.cluster import start_cluster
+from support.format_fixture import extract_fixture
 from support.raw_http import send_request
 from support.s3 import expect_error, read_object
 
@@ -46,22 +48,11 @@ def test_key_that_xml_cannot_represent_is_refused(cluster, client, bucket, key):
     ) == ["0"]
 
 
-@pytest.mark.previous_binary
-def test_objects_of_the_previous_release_are_listed_and_read(pytestconfig, clast_binary, tmp_path):
-    options = ["--profile", "small", "--nodes", "9", "--sites", "3", "--gateways", "1"]
-    keys = ["a\x1b", "a b", "a\ue000", "a\ufffe", "b"]
-    metadata = {f"name{index}": "value" for index in range(120)}
-    with start_cluster(pytestconfig.getoption("previous_binary"), tmp_path, *options) as cluster:
-        client = cluster.create_client()
-        client.create_bucket(Bucket="archive")
-        for key in keys:
-            parameters = {"Bucket": "archive", "Key": key, "Metadata": metadata}
-            url = client.generate_presigned_url("put_object", parameters)
-            assert send_request("PUT", url, {}, b"data").status == 200
-        cluster.run_dev_command("down")
-        cluster.binary = clast_binary
-        cluster.run_dev_command("up")
-
+def test_refused_keys_of_an_earlier_release_are_listed_and_read(clast_binary, tmp_path):
+    expected = json.loads((extract_fixture("2-keys", tmp_path) / "expected.json").read_text())
+    keys, metadata = expected["keys"], expected["metadata"]
+    with start_cluster(clast_binary, tmp_path / "cluster") as cluster:
+        cluster.wait_for_latest_format()
         listed = [""]
         page = {"Bucket": "archive", "MaxKeys": 1}
         for _ in range(len(keys) + 1):

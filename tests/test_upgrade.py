@@ -1,4 +1,8 @@
-"""Rolling upgrades from the previous release, and the activation of the new format version."""
+"""Rolling upgrades from the previous release, and the activation of the new format version.
+
+Both format versions are read from the programs. While they are equal, nothing can be activated, so
+the tests check only that the two programs work together and open each other's directories.
+"""
 
 import itertools
 import os
@@ -16,11 +20,10 @@ from botocore.config import Config
 from botocore.exceptions import ClientError
 
 from support.cluster import COMMAND_TIMEOUT_SECONDS, Cluster, start_cluster, wait_until
-from support.s3 import MIB, NO_RETRIES, Upload, expect_error, generate_bytes, read_object
+from support.s3 import MIB, Upload, generate_bytes, read_object
 
 pytestmark = pytest.mark.previous_binary
 
-PREVIOUS_FORMAT = 2
 BUCKET = "archive"
 RETRYING = Config(retries={"mode": "standard", "max_attempts": 12})
 
@@ -39,6 +42,23 @@ def old_cluster(pytestconfig, tmp_path):
 def new_cluster(old_cluster, clast_binary):
     """The same cluster, controlled by the current program."""
     return Cluster(clast_binary, old_cluster.directory)
+
+
+@pytest.fixture
+def previous_format(old_cluster) -> int:
+    return old_cluster.get_report("cluster", "format")["active_version"]
+
+
+@pytest.fixture(scope="module")
+def latest_format(start_small_cluster) -> int:
+    with start_small_cluster("--gateways", "1", node_count=9) as cluster:
+        return cluster.get_report("cluster", "format")["latest_version"]
+
+
+@pytest.fixture
+def has_new_format(previous_format, latest_format) -> bool:
+    assert latest_format >= previous_format
+    return latest_format > previous_format
 
 
 def build_content(key: str) -> bytes:
@@ -72,20 +92,18 @@ def read_directory_formats(cluster: Cluster) -> dict[str, int]:
     return formats
 
 
-def get_latest_format(cluster: Cluster) -> int:
-    """Ask the first gateway, which must run the current program."""
-    version = cluster.get_report("cluster", "format")["latest_version"]
-    if version == PREVIOUS_FORMAT:
-        pytest.skip("both releases have the same format version, so nothing is activated")
-    return version
-
-
 def wait_for_format_report(cluster: Cluster, **expected) -> None:
     def has_expected_fields() -> bool:
         report = cluster.get_report("cluster", "format")
         return all(report[name] == value for name, value in expected.items())
 
     wait_until(has_expected_fields, f"the format report has {expected}")
+
+
+def wait_for_outdated_processes(cluster: Cluster, names: list[str], has_new_format: bool) -> None:
+    """Wait until every process is up, and only `names` lack the latest format version."""
+    expected_names = names if has_new_format else []
+    wait_for_format_report(cluster, outdated_processes=expected_names, down_processes=[])
 
 
 def run_failing_command(*command) -> str:
@@ -121,7 +139,9 @@ def run_load(cluster: Cluster):
             future.result()
 
 
-def test_rolling_upgrade_under_load_activates_after_the_last_process(old_cluster, new_cluster):
+def test_rolling_upgrade_under_load_activates_after_the_last_process(
+    old_cluster, new_cluster, previous_format, latest_format, has_new_format
+):
     *nodes, last_node = list_names(old_cluster, "nodes")
     with run_load(old_cluster) as keys:
 
@@ -134,18 +154,16 @@ def test_rolling_upgrade_under_load_activates_after_the_last_process(old_cluster
             restart_processes(new_cluster, [gateway])
             wait_for_writes()
         restart_processes(new_cluster, nodes)
-        latest_format = get_latest_format(new_cluster)
-        wait_for_format_report(new_cluster, outdated_processes=[last_node], down_processes=[])
+        wait_for_outdated_processes(new_cluster, [last_node], has_new_format)
         wait_for_writes()
-        assert set(read_directory_formats(new_cluster).values()) == {PREVIOUS_FORMAT}
+        assert set(read_directory_formats(new_cluster).values()) == {previous_format}
 
         # Until the activation, a node can return to the previous release.
         stop_process(new_cluster, nodes[0])
         old_cluster.run_dev_command("start", nodes[0])
         restart_processes(new_cluster, [last_node])
-        wait_for_format_report(
-            new_cluster, active_version=PREVIOUS_FORMAT, outdated_processes=[nodes[0]]
-        )
+        wait_for_outdated_processes(new_cluster, [nodes[0]], has_new_format)
+        wait_for_format_report(new_cluster, active_version=previous_format)
 
         restart_processes(new_cluster, [nodes[0]])
         wait_for_format_report(new_cluster, active_version=latest_format)
@@ -158,57 +176,56 @@ def test_rolling_upgrade_under_load_activates_after_the_last_process(old_cluster
     client = new_cluster.create_client()
     for key in keys:
         assert read_object(client, BUCKET, key) == build_content(key)
-    stop_process(new_cluster, last_node)
-    config_path = old_cluster.directory / "config" / f"{last_node}.toml"
-    error = run_failing_command(old_cluster.binary, "node", "--config", config_path)
-    assert f"has format version {latest_format}" in error
+    if has_new_format:
+        stop_process(new_cluster, last_node)
+        config_path = old_cluster.directory / "config" / f"{last_node}.toml"
+        error = run_failing_command(old_cluster.binary, "node", "--config", config_path)
+        assert f"has format version {latest_format}" in error
 
 
-def test_new_files_stay_plain_while_an_old_gateway_runs(old_cluster, new_cluster):
-    def list_depths(key: str) -> list[int]:
-        report = new_cluster.get_report("stat", f"s3://{BUCKET}/{key}")
-        return [stripe["depth"] for stripe in report["stripes"]]
-
+def test_old_and_new_gateways_read_and_complete_each_others_writes(
+    old_cluster, new_cluster, has_new_format
+):
     names = [*list_names(old_cluster, "nodes"), "gateway-0"]
     new_cluster.run_dev_command("kill", *names)
     new_cluster.run_dev_command("up")
-    wait_for_format_report(new_cluster, outdated_processes=["gateway-1"], down_processes=[])
-    client, other_client = (new_cluster.create_client(index, RETRYING) for index in range(2))
-    data = generate_bytes(MIB)
-    client.put_object(Bucket=BUCKET, Key="plain", Body=data)
-    assert list_depths("plain") == [1] * 4
-    upload = Upload(client, BUCKET, "copy")
-    source = {"Bucket": BUCKET, "Key": "plain"}
-    part = upload.copy_part(1, source, CopySourceRange=f"bytes=1-{MIB - 1}")
-    other_client.complete_multipart_upload(**upload.identity, MultipartUpload={"Parts": [part]})
-    assert read_object(other_client, BUCKET, "plain") == data
-    assert read_object(other_client, BUCKET, "copy") == data[1:]
-    new_attributes = {"Tagging": "a=b", "ContentDisposition": "é"}
-    writer = new_cluster.create_client(0, NO_RETRIES)
-    for name, value in new_attributes.items():
-        for write in [writer.put_object, writer.create_multipart_upload]:
-            with expect_error(503, "ServiceUnavailable", "format"):
-                write(Bucket=BUCKET, Key="tagged", **{name: value})
+    wait_for_outdated_processes(new_cluster, ["gateway-1"], has_new_format)
+    clients = [new_cluster.create_client(index, RETRYING) for index in range(2)]
+    data, expected_bodies = generate_bytes(MIB), {}
+    for index, (writer, other_client) in enumerate([clients, clients[::-1]]):
+        key, copy_key = f"{index}/source", f"{index}/copy"
+        writer.put_object(Bucket=BUCKET, Key=key, Body=data, Tagging="a=b")
+        upload = Upload(writer, BUCKET, copy_key)
+        source = {"Bucket": BUCKET, "Key": key}
+        parts = [upload.copy_part(1, source, CopySourceRange=f"bytes=1-{MIB - 1}")]
+        other_client.complete_multipart_upload(**upload.identity, MultipartUpload={"Parts": parts})
+        assert other_client.get_object_tagging(**source)["TagSet"] == [{"Key": "a", "Value": "b"}]
+        expected_bodies |= {key: data, copy_key: data[1:]}
 
+    def assert_files_are_readable() -> None:
+        for client, (key, body) in itertools.product(clients, expected_bodies.items()):
+            assert read_object(client, BUCKET, key) == body
+
+    assert_files_are_readable()
     restart_processes(new_cluster, ["gateway-1"])
     new_cluster.wait_for_latest_format()
-    client.put_object(Bucket=BUCKET, Key="tagged", **new_attributes)
-    for key in ["plain", "interleaved"]:
-        client.put_object(Bucket=BUCKET, Key=key, Body=data)
-        assert read_object(other_client, BUCKET, key) == data
-    assert (list_depths("plain"), list_depths("interleaved")) == ([1] * 4, [4])
+    for key, body in expected_bodies.items():
+        clients[0].put_object(Bucket=BUCKET, Key=f"activated/{key}", Body=body)
+        assert read_object(clients[1], BUCKET, f"activated/{key}") == body
+    assert_files_are_readable()
 
 
-def test_hold_outlasts_restarts_and_a_rollback(old_cluster, new_cluster):
+def test_hold_outlasts_restarts_and_a_rollback(
+    old_cluster, new_cluster, previous_format, latest_format, has_new_format
+):
     def run_failing_format(option: str) -> str:
         connection = ["--cluster", new_cluster.directory / "cluster.json"]
         return run_failing_command(new_cluster.binary, "cluster", "format", option, *connection)
 
-    assert "upgrade one gateway" in run_failing_format("--hold")
-    restart_processes(new_cluster, ["gateway-0"])
-    latest_format = get_latest_format(new_cluster)
     assert new_cluster.get_report("cluster", "format", "--hold")["is_held"]
-    assert "gateway-1" in run_failing_format("--activate")
+    restart_processes(new_cluster, ["gateway-0"])
+    if has_new_format:
+        assert "gateway-1" in run_failing_format("--activate")
 
     # The previous release would refuse the directories after an activation.
     for key, cluster in [("new", new_cluster), ("old", old_cluster), ("final", new_cluster)]:
@@ -218,13 +235,14 @@ def test_hold_outlasts_restarts_and_a_rollback(old_cluster, new_cluster):
         if cluster is new_cluster:
             wait_for_format_report(cluster, is_held=True, outdated_processes=[], down_processes=[])
     notices = new_cluster.get_report("status")["notices"]
-    assert any("is held until" in notice["message"] for notice in notices)
-    assert set(read_directory_formats(new_cluster).values()) == {PREVIOUS_FORMAT}
+    assert any("is held until" in notice["message"] for notice in notices) == has_new_format
+    assert set(read_directory_formats(new_cluster).values()) == {previous_format}
 
-    new_cluster.run_dev_command("kill", "node-11")
-    wait_for_format_report(new_cluster, down_processes=["node-11"], outdated_processes=[])
-    assert "--force-activation: node-11" in run_failing_format("--activate")
-    new_cluster.run_dev_command("up")
+    if has_new_format:
+        new_cluster.run_dev_command("kill", "node-11")
+        wait_for_format_report(new_cluster, down_processes=["node-11"], outdated_processes=[])
+        assert "--force-activation: node-11" in run_failing_format("--activate")
+        new_cluster.run_dev_command("up")
     wait_for_format_report(new_cluster, down_processes=[], outdated_processes=[])
     report = new_cluster.get_report("cluster", "format", "--activate")
     assert (report["active_version"], report["is_held"]) == (latest_format, False)
@@ -232,13 +250,16 @@ def test_hold_outlasts_restarts_and_a_rollback(old_cluster, new_cluster):
         assert read_object(new_cluster.create_client(1, RETRYING), BUCKET, key) == key.encode()
 
 
-def test_forced_activation_excludes_paused_processes(old_cluster, new_cluster):
+def test_forced_activation_excludes_paused_processes(
+    old_cluster, new_cluster, previous_format, latest_format, has_new_format
+):
+    if not has_new_format:
+        pytest.skip(f"both releases have format version {latest_format}, so none is excluded")
     description = old_cluster.description
     paused_node, paused_gateway = description["nodes"][-1], description["gateways"][1]
     old_client = old_cluster.create_client(1, Config(retries={"max_attempts": 0}))
     old_client.put_object(Bucket=BUCKET, Key="before", Body=b"before")
     restart_processes(new_cluster, ["gateway-0", *list_names(old_cluster, "nodes")[:-1]])
-    latest_format = get_latest_format(new_cluster)
     names = [paused_node["name"], paused_gateway["name"]]
     wait_for_format_report(new_cluster, outdated_processes=names)
     force = ["cluster", "format", "--force-activation"]
@@ -248,7 +269,7 @@ def test_forced_activation_excludes_paused_processes(old_cluster, new_cluster):
 
     for process in [paused_node, paused_gateway]:
         os.kill(process["pid"], signal.SIGSTOP)
-    wait_for_format_report(new_cluster, active_version=PREVIOUS_FORMAT, down_processes=names)
+    wait_for_format_report(new_cluster, active_version=previous_format, down_processes=names)
     assert new_cluster.get_report(*force)["active_version"] == latest_format
     client = new_cluster.create_client(0, RETRYING)
     client.put_object(Bucket=BUCKET, Key="after", Body=b"after")
@@ -270,7 +291,7 @@ def test_forced_activation_excludes_paused_processes(old_cluster, new_cluster):
 
 
 def test_recovery_from_a_survivor_in_the_old_format_keeps_the_new_one(
-    old_cluster, new_cluster, tmp_path
+    old_cluster, new_cluster, latest_format, tmp_path
 ):
     old_cluster.create_client().put_object(Bucket=BUCKET, Key="before", Body=b"before")
     [survivor, *_] = old_cluster.get_report("status")["raft_groups"][0]["voters"]
@@ -280,7 +301,6 @@ def test_recovery_from_a_survivor_in_the_old_format_keeps_the_new_one(
     old_cluster.run_dev_command("down")
     shutil.copytree(directories[survivor] / "raft", tmp_path / "old-raft")
     new_cluster.run_dev_command("up")
-    latest_format = get_latest_format(new_cluster)
     wait_for_format_report(new_cluster, active_version=latest_format)
     new_cluster.create_client().put_object(Bucket=BUCKET, Key="after", Body=b"after")
     new_cluster.run_dev_command("down")

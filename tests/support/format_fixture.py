@@ -6,14 +6,14 @@ from pathlib import Path
 
 from support.cluster import iterate_free_addresses
 
-FIXTURE_VERSIONS = [1, 2, 15, 16, 17]
+FIXTURE_VERSIONS = [1, 2, 15, 16, 17, 18]
 
 
-def get_fixture_path(version: int) -> Path:
+def get_fixture_path(version: int | str) -> Path:
     return Path(__file__).parents[1] / "fixtures" / f"format-{version}.tar.xz"
 
 
-def extract_fixture(version: int, directory: Path) -> Path:
+def extract_fixture(version: int | str, directory: Path) -> Path:
     """Extract the archive with a new address for every process, and return `directory`."""
     with tarfile.open(get_fixture_path(version)) as archive:
         archive.extractall(directory, filter="data")
