@@ -3,6 +3,7 @@
 //! A group that lies in one site is repaired without traffic between sites, and a site that holds
 //! one group can fail without data loss, so each group gets a site of its own where possible.
 //! Slots that do not fit are spread over the least loaded sites, within the site limit (I3).
+//! The longer groups of a grid choose first, so they go to the sites that are emptiest at the time.
 //!
 //! Among equivalent nodes the choice falls on the fewest slots per byte of capacity. Balancing has the
 //! same measure, so it need not move what was just written.
@@ -10,7 +11,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use clast_codec::Profile;
+use clast_codec::{Layout, LayoutKind};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -39,74 +40,98 @@ pub struct PlacementError {
 /// Returns the holders of a new volume, in slot order.
 ///
 /// Candidates are the nodes that [accept data](accepts_data) and satisfy `is_usable`.
-/// `get_slot_count` gives the number of slots that a node already holds.
+/// `get_slot_count` gives the number of slots that a node already holds. A grid is placed only where
+/// it survives the loss of any site, even if the cluster has no such limit.
 pub fn place_volume(
-    profile: Profile,
+    layout: Layout,
     topology: &Topology,
     is_usable: impl Fn(&Node) -> bool,
     get_slot_count: impl Fn(NodeId) -> usize,
     rng: &mut impl Rng,
 ) -> Result<Vec<NodeId>, PlacementError> {
     let preference = &UnitRowPreference::default();
-    place_spread_volume(
-        profile,
-        topology,
-        is_usable,
-        get_slot_count,
-        preference,
-        rng,
-    )
+    place_spread_volume(layout, topology, is_usable, get_slot_count, preference, rng)
 }
 
 /// Like [`place_volume`], and puts the unit rows on the nodes that `preference` favors.
 pub fn place_spread_volume(
-    profile: Profile,
+    layout: Layout,
     topology: &Topology,
     is_usable: impl Fn(&Node) -> bool,
     get_slot_count: impl Fn(NodeId) -> usize,
     preference: &UnitRowPreference,
     rng: &mut impl Rng,
 ) -> Result<Vec<NodeId>, PlacementError> {
-    let site_limit = topology.get_site_slot_limit(profile);
+    let site_limit = match layout.kind() {
+        LayoutKind::Groups => topology.get_site_slot_limit(layout),
+        LayoutKind::Grid => layout.tolerance(),
+    };
     let mut sites = collect_sites(topology, site_limit, is_usable, get_slot_count, rng);
-    let group_size = profile.min_group_size();
-    let mut groups: Vec<_> = (0..profile.group_count())
-        .map(|group| {
-            let slots = profile.group_layout().group_slots(group);
-            let unit_count = slots.filter(|&slot| preference.is_unit_slot(slot)).count();
+    let mut groups: Vec<_> = (layout.iter_groups())
+        .map(|slots| {
+            let unit_count = slots
+                .clone()
+                .filter(|&slot| preference.is_unit_slot(slot))
+                .count();
             for site in sites.values_mut() {
                 site.prefer_unsaturated_nodes(unit_count, preference);
             }
-            take_from_one_site(&mut sites, group_size)
+            take_from_one_site(&mut sites, slots.len())
         })
         .collect();
-    for group in &mut groups {
-        for _ in group.len()..group_size {
+    let home_counts = Vec::from_iter(groups.iter().map(Vec::len));
+    for (group, slots) in groups.iter_mut().zip(layout.iter_groups()) {
+        for _ in group.len()..slots.len() {
             group.extend(take_from_one_site(&mut sites, 1));
         }
-        // The first slots of a group hold the unit rows, which serve all healthy reads.
-        group.shuffle(rng);
-        group.sort_by_key(|&node| preference.get_rank(node));
     }
-    let holders = groups.concat();
-    if holders.len() < profile.group_layout().slot_count() {
+    let placed_count = groups.iter().map(Vec::len).sum();
+    if placed_count < layout.slot_count() {
         return Err(PlacementError {
-            slot_count: profile.group_layout().slot_count(),
+            slot_count: layout.slot_count(),
             site_limit,
-            placed_count: holders.len(),
+            placed_count,
         });
     }
+    let mut holders = groups.concat();
+    for (slots, home_count) in layout.iter_groups().zip(home_counts) {
+        // Borrowed nodes come last. They stay there as far as those slots are outside the cross
+        // groups, because their sites have a slot of every cross group already.
+        let end = match layout.cross_group_count() {
+            0 => slots.end,
+            cross_group_count => slots.start + home_count.max(cross_group_count),
+        };
+        assign_unit_rows(&mut holders[slots.start..end], slots.start, preference, rng);
+    }
     Ok(holders)
+}
+
+/// Permutes `holders`, whose slots start at `first_slot`, so that the nodes which `preference`
+/// favors have the unit rows. Those serve all healthy reads.
+fn assign_unit_rows(
+    holders: &mut [NodeId],
+    first_slot: usize,
+    preference: &UnitRowPreference,
+    rng: &mut impl Rng,
+) {
+    let mut nodes = holders.to_vec();
+    nodes.shuffle(rng);
+    nodes.sort_by_key(|&node| preference.get_rank(node));
+    let mut indices = Vec::from_iter(0..holders.len());
+    indices.sort_by_key(|index| !preference.is_unit_slot(first_slot + index));
+    for (index, node) in indices.into_iter().zip(nodes) {
+        holders[index] = node;
+    }
 }
 
 /// Returns a node for `slot`, or `None` if no candidate satisfies I3.
 ///
 /// `holders[i]` is the node that holds or will hold slot `i`, or `None` if that is undecided; the
 /// entry of `slot` itself is ignored. The site with the most slots of the same group is preferred,
-/// then the site with the fewest slots of the volume. The other parameters are as in
-/// [`place_volume`].
+/// then one without a slot of the same cross group, then the one with the fewest slots of the volume.
+/// The other parameters are as in [`place_volume`].
 pub fn choose_replacement(
-    profile: Profile,
+    layout: Layout,
     topology: &Topology,
     holders: &[Option<NodeId>],
     slot: SlotIndex,
@@ -119,33 +144,42 @@ pub fn choose_replacement(
         .filter_map(|(index, holder)| Some(((*holder)?, index)))
         .collect();
     let is_candidate = |node: &Node| !other_holders.contains_key(&node.id) && is_usable(node);
-    let site_limit = topology.get_site_slot_limit(profile);
+    let site_limit = topology.get_site_slot_limit(layout);
     let mut sites = collect_sites(topology, site_limit, is_candidate, get_slot_count, rng);
 
-    let mut neighbor_counts = BTreeMap::<SiteId, usize>::new();
+    let cross_group = layout.cross_group_of(slot.as_usize());
+    let (mut neighbor_counts, mut cross_group_sites) =
+        (BTreeMap::<SiteId, usize>::new(), BTreeSet::new());
     for (&holder, &index) in &other_holders {
         if let Some(node) = topology.get_node(holder)
             && let Some(site) = sites.get_mut(&node.site)
         {
             site.slot_count += 1;
-            if profile.group_layout().group_of(index)
-                == profile.group_layout().group_of(slot.as_usize())
-            {
+            if layout.group_of(index) == layout.group_of(slot.as_usize()) {
                 *neighbor_counts.entry(node.site).or_default() += 1;
+            } else if cross_group.is_some() && layout.cross_group_of(index) == cross_group {
+                cross_group_sites.insert(node.site);
             }
         }
     }
     let (_, site) = (sites.iter_mut())
         .filter(|(_, site)| site.count_vacancies() > 0)
-        .min_by_key(|(id, site)| (Reverse(neighbor_counts.get(id)), site.get_rank(1)))?;
+        .min_by_key(|(id, site)| {
+            (
+                Reverse(neighbor_counts.get(id)),
+                cross_group_sites.contains(id),
+                site.get_rank(1),
+            )
+        })?;
     site.take_nodes(1).pop()
 }
 
 /// Returns whether each group of `holders` lies in one site that holds no other group.
-pub fn has_one_site_per_group(profile: Profile, topology: &Topology, holders: &[NodeId]) -> bool {
+pub fn has_one_site_per_group(layout: Layout, topology: &Topology, holders: &[NodeId]) -> bool {
     let get_site = |&holder: &NodeId| topology.get_node(holder).map(|node| node.site);
     let mut used_sites = BTreeSet::new();
-    holders.chunks(profile.min_group_size()).all(|group| {
+    layout.iter_groups().all(|slots| {
+        let group = &holders[slots];
         let site = get_site(&group[0]);
         group.iter().all(|holder| get_site(holder) == site) && used_sites.insert(site)
     })
@@ -237,12 +271,13 @@ fn take_from_one_site(sites: &mut BTreeMap<SiteId, Site>, slot_count: usize) -> 
 
 #[cfg(test)]
 mod tests {
+    use clast_codec::Profile;
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
 
-    const PROFILE: Profile = Profile::DEFAULT;
+    const GROUPS: Layout = Profile::DEFAULT.group_layout();
     const TERABYTE: u64 = 1 << 40;
 
     /// Node IDs are `100 * site + index`.
@@ -268,15 +303,12 @@ mod tests {
     ) -> Result<Vec<NodeId>, PlacementError> {
         let is_usable = |node: &Node| Some(node.site.0) != down_site;
         let mut rng = ChaCha8Rng::seed_from_u64(1);
-        place_volume(PROFILE, topology, is_usable, |_| 0, &mut rng)
+        place_volume(GROUPS, topology, is_usable, |_| 0, &mut rng)
     }
 
     /// Returns the sorted slot counts of the sites, after checking that `holders` are distinct.
     fn count_slots_by_site(holders: &[NodeId]) -> Vec<usize> {
-        assert_eq!(
-            BTreeSet::from_iter(holders).len(),
-            PROFILE.group_layout().slot_count()
-        );
+        assert_eq!(BTreeSet::from_iter(holders).len(), holders.len());
         let mut counts = BTreeMap::new();
         for &holder in holders {
             *counts.entry(get_site(holder)).or_default() += 1;
@@ -290,7 +322,7 @@ mod tests {
         let mut rng = ChaCha8Rng::seed_from_u64(2);
         let mut counts: BTreeMap<_, _> = topology.nodes().map(|node| (node.id, 0)).collect();
         for _ in 0..volume_count {
-            let holders = place_volume(PROFILE, topology, |_| true, |id| counts[&id], &mut rng);
+            let holders = place_volume(GROUPS, topology, |_| true, |id| counts[&id], &mut rng);
             for holder in holders.unwrap() {
                 *counts.get_mut(&holder).unwrap() += 1;
             }
@@ -308,7 +340,7 @@ mod tests {
         for index in 0..lost_count {
             let slot = SlotIndex::from_usize(index);
             holders[index] =
-                choose_replacement(PROFILE, topology, &holders, slot, is_usable, |_| 0, rng);
+                choose_replacement(GROUPS, topology, &holders, slot, is_usable, |_| 0, rng);
         }
         (original, holders.into_iter().collect())
     }
@@ -328,8 +360,82 @@ mod tests {
             let topology = build_topology(site_sizes);
             let holders = place_without_site(&topology, None).unwrap();
             assert_eq!(count_slots_by_site(&holders), expected_counts);
-            let is_aligned = has_one_site_per_group(PROFILE, &topology, &holders);
+            let is_aligned = has_one_site_per_group(GROUPS, &topology, &holders);
             assert_eq!(is_aligned, expected_alignment, "{site_sizes:?}");
+        }
+    }
+
+    fn get_grid() -> Layout {
+        Profile::DEFAULT.get_layout(LayoutKind::Grid).unwrap()
+    }
+
+    fn place_grid(topology: &Topology) -> Result<Vec<NodeId>, PlacementError> {
+        place_volume(
+            get_grid(),
+            topology,
+            |_| true,
+            |_| 0,
+            &mut ChaCha8Rng::seed_from_u64(1),
+        )
+    }
+
+    #[test]
+    fn a_grid_is_placed_only_with_at_most_ten_slots_in_each_site() {
+        let cases = [
+            (&[60][..], None, false),
+            (&[20; 4], None, false),
+            (&[20, 20, 20, 20, 9], None, false),
+            (&[8; 6], None, false),
+            (&[20; 5], Some(&[10; 5][..]), false),
+            (&[8, 8, 9, 8, 9, 8], Some(&[8, 8, 8, 8, 9, 9]), true),
+            (&[8, 8, 8, 20, 8, 8], Some(&[8, 8, 8, 8, 8, 10]), false),
+        ];
+        for is_provisional in [false, true] {
+            for (site_sizes, expected_counts, expected_alignment) in cases {
+                let mut topology = build_topology(site_sizes);
+                topology.is_site_limit_provisional = is_provisional;
+                let holders = place_grid(&topology).ok();
+                let counts = holders.as_deref().map(count_slots_by_site);
+                assert_eq!(counts.as_deref(), expected_counts, "{site_sizes:?}");
+                let is_aligned =
+                    |holders: Vec<_>| has_one_site_per_group(get_grid(), &topology, &holders);
+                assert_eq!(holders.is_some_and(is_aligned), expected_alignment);
+            }
+        }
+    }
+
+    #[test]
+    fn borrowed_nodes_get_the_slots_outside_the_cross_groups() {
+        for site_sizes in [[8, 8, 8, 20, 8, 8], [10, 10, 10, 7, 7, 7]] {
+            let holders = place_grid(&build_topology(&site_sizes)).unwrap();
+            for cross_group in 0..7 {
+                let slots = get_grid().cross_group_slots(cross_group);
+                let sites = BTreeSet::from_iter(slots.map(|slot| get_site(holders[slot])));
+                assert_eq!(sites.len(), 6, "{site_sizes:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_borrowed_replacement_prefers_a_site_without_its_cross_group() {
+        let topology = build_topology(&[12; 6]);
+        let original = place_grid(&topology).unwrap();
+        let mut holders = Vec::from_iter(original.iter().copied().map(Some));
+        // The site of group 1 is then no emptier than those of groups 2 to 5.
+        holders[9] = None;
+        let is_usable = |node: &Node| get_site(node.id) != get_site(original[0]);
+        for seed in 0..20 {
+            let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+            let node = choose_replacement(
+                get_grid(),
+                &topology,
+                &holders,
+                SlotIndex(0),
+                is_usable,
+                |_| 0,
+                rng,
+            );
+            assert_eq!(node.map(get_site), Some(get_site(original[9])));
         }
     }
 
@@ -383,7 +489,7 @@ mod tests {
             let holders = holders.unwrap();
             assert_ne!(holders[0], original[0]);
             assert_eq!(count_slots_by_site(&holders), [8; 6]);
-            assert!(has_one_site_per_group(PROFILE, &topology, &holders));
+            assert!(has_one_site_per_group(GROUPS, &topology, &holders));
         }
     }
 

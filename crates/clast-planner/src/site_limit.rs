@@ -2,23 +2,24 @@
 
 use std::collections::BTreeMap;
 
-use clast_codec::Profile;
+use clast_codec::{Layout, LayoutKind, Profile};
 
 use crate::capacity::accepts_data;
 use crate::{Membership, Node, SiteId, Topology, Volume};
 
 impl Topology {
     /// Returns [`get_site_slot_limit`] for these nodes, in linear time. A provisional limit
-    /// is raised until the nodes that accept data can hold a volume.
-    pub fn get_site_slot_limit(&self, profile: Profile) -> usize {
+    /// is raised until the nodes that accept data can hold a volume, but never for a grid.
+    pub fn get_site_slot_limit(&self, layout: Layout) -> usize {
+        let profile = layout.profile();
         let limit = get_site_slot_limit(profile, self.count_site_members());
-        if !self.is_site_limit_provisional {
+        if !self.is_site_limit_provisional || layout.kind() == LayoutKind::Grid {
             return limit;
         }
         let node_counts = self.count_site_nodes(accepts_data);
-        (limit..profile.group_layout().slot_count())
+        (limit..profile.min_slot_count())
             .find(|&limit| count_spare_nodes(profile, limit, &node_counts) >= 0)
-            .unwrap_or(profile.group_layout().slot_count())
+            .unwrap_or(profile.min_slot_count())
     }
 
     /// Returns how many nodes can fail before the site limit prevents a new volume, or minus the number
@@ -26,7 +27,7 @@ impl Topology {
     pub fn count_spare_nodes_within_site_limit(&self, profile: Profile) -> Option<i64> {
         let node_counts = self.count_site_nodes(accepts_data);
         let limit = get_site_slot_limit(profile, self.count_site_members());
-        (limit < profile.group_layout().slot_count() && !self.is_site_limit_provisional)
+        (limit < profile.min_slot_count() && !self.is_site_limit_provisional)
             .then(|| count_spare_nodes(profile, limit, &node_counts))
     }
 
@@ -44,7 +45,7 @@ impl Topology {
             let site = get_site(transfer.node);
             let count = count_slots(&sites, site);
             count <= count_slots(&previous_sites, site)
-                || count <= self.get_site_slot_limit(profile)
+                || count <= self.get_site_slot_limit(volume.get_layout(profile))
         })
     }
 
@@ -73,7 +74,7 @@ pub fn get_site_slot_limit(
     if count_spare_nodes(profile, profile.tolerance(), &member_counts) >= 0 {
         profile.tolerance()
     } else {
-        profile.group_layout().slot_count()
+        profile.min_slot_count()
     }
 }
 
@@ -81,7 +82,7 @@ pub fn get_site_slot_limit(
 /// hold a volume, or the limit [preserves the spare nodes](preserves_spare_nodes).
 pub fn has_site_limit_slack(profile: Profile, member_counts: Vec<usize>) -> bool {
     let large_sites = (member_counts.iter()).filter(|&&count| count > profile.tolerance());
-    large_sites.count() * profile.tolerance() >= profile.group_layout().slot_count()
+    large_sites.count() * profile.tolerance() >= profile.min_slot_count()
         || preserves_spare_nodes(profile, member_counts)
 }
 
@@ -91,8 +92,8 @@ pub fn preserves_spare_nodes(profile: Profile, mut member_counts: Vec<usize>) ->
     member_counts.sort_unstable_by(|left, right| right.cmp(left));
     (1..=member_counts.len()).any(|site_count| {
         let other_count: usize = member_counts[..site_count - 1].iter().sum();
-        let required_count = (other_count.saturating_sub(profile.group_layout().slot_count()))
-            .min(profile.tolerance());
+        let required_count =
+            (other_count.saturating_sub(profile.min_slot_count())).min(profile.tolerance());
         count_spare_nodes(profile, profile.tolerance(), &member_counts[..site_count])
             >= required_count as i64
     })
@@ -102,7 +103,7 @@ pub fn preserves_spare_nodes(profile: Profile, mut member_counts: Vec<usize>) ->
 /// volume within `limit`. A negative result is the number of missing nodes.
 pub(crate) fn count_spare_nodes(profile: Profile, limit: usize, node_counts: &[usize]) -> i64 {
     let usable_count: usize = node_counts.iter().map(|&count| count.min(limit)).sum();
-    let mut surplus = usable_count as i64 - profile.group_layout().slot_count() as i64;
+    let mut surplus = usable_count as i64 - profile.min_slot_count() as i64;
     let (mut spare_count, mut node_counts) = (surplus, node_counts.to_vec());
     // Failures in the smallest sites use up the surplus first, after their nodes beyond the limit.
     node_counts.sort_unstable();
@@ -166,7 +167,13 @@ mod tests {
             let mut topology = build_topology(site_sizes, down_count);
             topology.is_site_limit_provisional =
                 !has_site_limit_slack(profile, topology.count_site_members());
-            let holders = place_volume(profile, &topology, |_| true, |_| 0, &mut rand::rng());
+            let holders = place_volume(
+                profile.group_layout(),
+                &topology,
+                |_| true,
+                |_| 0,
+                &mut rand::rng(),
+            );
             let max_count = holders.ok().and_then(|holders| {
                 let count_slots = |site| holders.iter().filter(|node| node.0 / 100 == site).count();
                 (0..6).map(count_slots).max()
@@ -181,7 +188,20 @@ mod tests {
     #[test]
     fn a_limit_that_is_not_provisional_is_never_raised() {
         let topology = build_topology(&[16, 16, 16, 10, 10], 10);
-        assert_eq!(topology.get_site_slot_limit(Profile::DEFAULT), 10);
+        assert_eq!(
+            topology.get_site_slot_limit(Profile::DEFAULT.group_layout()),
+            10
+        );
+    }
+
+    #[test]
+    fn a_provisional_limit_is_not_raised_for_a_grid() {
+        let mut topology = build_topology(&[16, 16, 16, 10, 10], 10);
+        topology.is_site_limit_provisional = true;
+        let limits = Profile::DEFAULT
+            .iter_layouts()
+            .map(|layout| topology.get_site_slot_limit(layout));
+        assert!(limits.eq([13, 10]));
     }
 
     #[test]

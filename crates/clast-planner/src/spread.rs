@@ -16,7 +16,7 @@ use crate::{NodeId, Topology, Volume};
 pub fn compute_active_volume_count(profile: Profile, topology: &Topology) -> usize {
     let nodes = topology.nodes().filter(|node| accepts_data(node));
     let disk_count: usize = nodes.map(|node| node.disks.entries.len().max(1)).sum();
-    1 + disk_count.saturating_sub(profile.group_layout().slot_count()) / profile.symbol_count()
+    1 + disk_count.saturating_sub(profile.min_slot_count()) / profile.symbol_count()
 }
 
 /// Which nodes should get the unit rows of a new volume. The default has no preference.
@@ -26,8 +26,8 @@ pub struct UnitRowPreference {
     unit_slots: BTreeSet<usize>,
     /// The nodes that have their share of the unit rows of the gateway's active volumes.
     saturated_nodes: BTreeSet<NodeId>,
-    /// By how much each node's unit rows exceed their usual fraction of its slots, in units of
-    /// 1 / `slot_count` rows.
+    /// By how much each node's unit rows exceed their usual fraction of its slots. A volume counts in
+    /// units of 1 / its slot count.
     surpluses: FxHashMap<NodeId, isize>,
 }
 
@@ -48,7 +48,7 @@ impl UnitRowPreference {
                 *surpluses.entry(slot.node).or_default() -= profile.symbol_count() as isize;
             }
             for node in iter_unit_holders(volume) {
-                *surpluses.entry(node).or_default() += profile.group_layout().slot_count() as isize;
+                *surpluses.entry(node).or_default() += volume.slots.len() as isize;
             }
         }
         Self {
@@ -115,7 +115,7 @@ mod tests {
     use std::collections::BTreeMap;
     use std::sync::Arc;
 
-    use clast_codec::draw_matrix;
+    use clast_codec::{Layout, draw_matrix};
     use rand::SeedableRng;
     use rand_chacha::ChaCha8Rng;
 
@@ -147,9 +147,9 @@ mod tests {
     }
 
     /// The gateways take turns to create a volume, which replaces their oldest active one.
-    fn place_volumes(topology: &Topology, volume_count: u64) -> Vec<Volume> {
+    fn place_volumes(layout: Layout, topology: &Topology, volume_count: u64) -> Vec<Volume> {
         let rng = &mut ChaCha8Rng::seed_from_u64(1);
-        let matrix = Arc::new(draw_matrix(PROFILE.group_layout(), rng));
+        let matrix = Arc::new(draw_matrix(layout, rng));
         let active_count = compute_active_volume_count(PROFILE, topology);
         let mut volumes = Vec::<Volume>::new();
         for id in 0..volume_count {
@@ -160,9 +160,9 @@ mod tests {
             let counts = count_by_node(volumes.iter().flat_map(Volume::iter_nodes));
             let get_count = |node| counts.get(&node).copied().unwrap_or(0);
             let holders =
-                place_spread_volume(PROFILE, topology, |_| true, get_count, &preference, rng);
+                place_spread_volume(layout, topology, |_| true, get_count, &preference, rng);
             let holders = holders.unwrap();
-            assert!(has_one_site_per_group(PROFILE, topology, &holders));
+            assert!(has_one_site_per_group(layout, topology, &holders));
             let slots = holders.iter().map(|&node| Slot::new(node, Generation(1)));
             volumes.push(Volume::new(VolumeId(id), matrix.clone(), slots.collect()));
         }
@@ -178,24 +178,31 @@ mod tests {
 
     #[test]
     fn active_volumes_of_a_gateway_have_disjoint_unit_rows() {
-        let volumes = place_volumes(&build_topology(180), 120);
-        for active in Vec::from_iter(volumes.iter().step_by(GATEWAY_COUNT)).windows(5) {
-            let holders = active.iter().copied().flat_map(iter_unit_holders);
-            assert_eq!(count_by_node(holders).len(), 160);
+        for layout in PROFILE.iter_layouts() {
+            let volumes = place_volumes(layout, &build_topology(180), 120);
+            for active in Vec::from_iter(volumes.iter().step_by(GATEWAY_COUNT)).windows(5) {
+                let holders = active.iter().copied().flat_map(iter_unit_holders);
+                assert_eq!(count_by_node(holders).len(), 160, "{layout:?}");
+            }
         }
     }
 
     #[test]
     fn slots_and_unit_rows_stay_balanced() {
-        for node_count in [60, 180] {
-            let volumes = place_volumes(&build_topology(node_count), 120);
+        for (layout, node_count) in PROFILE
+            .iter_layouts()
+            .flat_map(|layout| [(layout, 60), (layout, 180)])
+        {
+            let volumes = place_volumes(layout, &build_topology(node_count), 120);
             let differences = [
                 compute_count_difference(volumes.iter().flat_map(Volume::iter_nodes)),
                 compute_count_difference(volumes.iter().flat_map(iter_unit_holders)),
             ];
+            // Over 12 seeds, unit rows differed by up to 6 without cross groups and up to 7 on the grid.
+            let max_difference = if layout.kind().is_groups() { 6 } else { 8 };
             assert!(
-                differences[0] <= 2 && differences[1] <= 6,
-                "{differences:?}"
+                differences[0] <= 2 && differences[1] <= max_difference,
+                "{differences:?}, {node_count} nodes, {layout:?}"
             );
         }
     }

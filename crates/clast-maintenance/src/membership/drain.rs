@@ -216,7 +216,8 @@ fn check_change(
     let evacuations =
         plan_evacuation(profile, &topology, volumes, view.count_planned_slots(), rng)?;
     if is_leaving && nodes.iter().any(Node::is_writable) {
-        place_volume(profile, &topology, |_| true, |_| 0, rng)?;
+        // New volumes fall back to this layout when a grid does not fit.
+        place_volume(profile.group_layout(), &topology, |_| true, |_| 0, rng)?;
     }
     for node in nodes.iter().filter(|_| membership == Membership::Removing) {
         let mut volumes = view.volumes();

@@ -155,7 +155,7 @@ pub fn plan_evacuation<'a>(
                 return Err(EvacuationError::NoDestination {
                     volume: volume.id,
                     slot,
-                    site_limit: topology.get_site_slot_limit(profile),
+                    site_limit: topology.get_site_slot_limit(volume.get_layout(profile)),
                 });
             };
             *slot_counts.entry(newcomer.node).or_default() += 1;

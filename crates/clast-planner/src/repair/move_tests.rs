@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use clast_codec::{Matrix, Profile};
+use clast_codec::{Layout, LayoutKind, Matrix, Profile};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -17,6 +17,8 @@ const TERABYTE: u64 = 1 << 40;
 const SLOT_LENGTH: u64 = 1 << 30;
 
 struct Cluster {
+    /// The layout of the next volumes.
+    layout: Layout,
     topology: Topology,
     volumes: Vec<Volume>,
     cross_site_move_count: usize,
@@ -26,6 +28,7 @@ struct Cluster {
 impl Cluster {
     fn new(site_count: u16, nodes_per_site: u16) -> Self {
         let mut cluster = Self {
+            layout: PROFILE.group_layout(),
             topology: Topology::default(),
             volumes: Vec::new(),
             cross_site_move_count: 0,
@@ -59,7 +62,7 @@ impl Cluster {
         for id in 0..count {
             let counts = self.count_slots();
             let holders = place_volume(
-                PROFILE,
+                self.layout,
                 &self.topology,
                 |_| true,
                 |id| counts[&id],
@@ -71,12 +74,21 @@ impl Cluster {
                 .map(|node| Slot::new(node, Generation(1)));
             self.volumes.push(Volume {
                 committed_length: SLOT_LENGTH,
+                layout: self.layout.kind(),
                 ..Volume::new(
                     VolumeId(id),
-                    Arc::new(Matrix::zero(48, 32)),
+                    Arc::new(Matrix::zero(self.layout.slot_count(), 32)),
                     slots.collect(),
                 )
             });
+        }
+    }
+
+    /// Adds `count` volumes of each layout.
+    fn add_mixed_volumes(&mut self, count: u64) {
+        for layout in PROFILE.iter_layouts() {
+            self.layout = layout;
+            self.add_volumes(count);
         }
     }
 
@@ -96,7 +108,7 @@ impl Cluster {
             for volume in &mut self.volumes {
                 let topology = &self.topology;
                 let limit = topology
-                    .get_site_slot_limit(PROFILE)
+                    .get_site_slot_limit(volume.get_layout(PROFILE))
                     .max(count_largest_site(topology, volume));
                 let planner =
                     MovePlanner::new(PROFILE, topology, counts.clone(), |_| true, rebalancing);
@@ -108,7 +120,10 @@ impl Cluster {
                     self.cross_site_move_count +=
                         usize::from(get_site(topology, source) != get_site(topology, node));
                 }
-                assert_eq!(BTreeSet::from_iter(volume.iter_nodes()).len(), 48);
+                assert_eq!(
+                    BTreeSet::from_iter(volume.iter_nodes()).len(),
+                    volume.slots.len()
+                );
                 assert!(count_largest_site(topology, volume) <= limit);
             }
             if move_count == previous_count {
@@ -121,7 +136,7 @@ impl Cluster {
     fn has_one_site_per_group(&self) -> bool {
         self.volumes.iter().all(|volume| {
             has_one_site_per_group(
-                PROFILE,
+                volume.get_layout(PROFILE),
                 &self.topology,
                 &Vec::from_iter(volume.iter_nodes()),
             )
@@ -147,11 +162,16 @@ fn count_largest_site(topology: &Topology, volume: &Volume) -> usize {
 
 #[test]
 fn new_volumes_need_no_moves_although_free_space_differs() {
-    let mut cluster = Cluster::new(6, 10);
-    cluster.modify_nodes((0..60).step_by(3), |node| node.free_bytes /= 2);
-    for _ in 0..60 {
-        cluster.add_volumes(1);
-        assert_eq!(cluster.apply_moves(Immediate), 0);
+    for layout in PROFILE.iter_layouts() {
+        let mut cluster = Cluster {
+            layout,
+            ..Cluster::new(6, 10)
+        };
+        cluster.modify_nodes((0..60).step_by(3), |node| node.free_bytes /= 2);
+        for _ in 0..60 {
+            cluster.add_volumes(1);
+            assert_eq!(cluster.apply_moves(Immediate), 0);
+        }
     }
 }
 
@@ -209,12 +229,12 @@ fn groups_placed_during_a_site_outage_move_home() {
             since: Timestamp(0),
         }
     });
-    cluster.add_volumes(20);
+    cluster.add_mixed_volumes(20);
     cluster.apply_moves(Immediate);
     cluster.modify_nodes(0..10, |node| node.liveness = Liveness::Up);
     cluster.apply_moves(Immediate);
     assert!(cluster.has_one_site_per_group());
-    assert_eq!(cluster.cross_site_move_count, 20 * PROFILE.min_group_size());
+    assert_eq!(cluster.cross_site_move_count, 40 * PROFILE.min_group_size());
 }
 
 #[test]
@@ -227,6 +247,31 @@ fn a_cluster_that_gains_sites_spreads_its_groups_over_them() {
             cluster.apply_moves(Immediate);
         }
         assert!(cluster.has_one_site_per_group(), "{site_count}");
+    }
+}
+
+#[test]
+fn grids_of_five_sites_spread_over_a_sixth() {
+    let mut cluster = Cluster::new(5, 12);
+    cluster.add_mixed_volumes(10);
+    for _ in 0..8 {
+        cluster.add_node(5, TERABYTE);
+        cluster.apply_moves(Immediate);
+    }
+    assert!(cluster.has_one_site_per_group());
+}
+
+#[test]
+fn a_drain_is_refused_if_only_the_smaller_layout_fits_afterwards() {
+    for (kind, is_possible) in [(LayoutKind::Groups, true), (LayoutKind::Grid, false)] {
+        for is_provisional in [false, true] {
+            let mut cluster = Cluster::new(5, 12);
+            cluster.layout = PROFILE.get_layout(kind).unwrap();
+            cluster.topology.is_site_limit_provisional = is_provisional;
+            cluster.add_volumes(5);
+            cluster.modify_nodes(0..3, |node| node.membership = Membership::Draining);
+            assert_eq!(cluster.plan_evacuation().is_ok(), is_possible);
+        }
     }
 }
 

@@ -8,9 +8,9 @@
 //! reserves the same space.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
-use clast_codec::Profile;
+use clast_codec::{LayoutKind, Profile};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -57,7 +57,7 @@ pub enum Rebalancing {
 pub struct MovePlanner<'a> {
     profile: Profile,
     topology: &'a Topology,
-    site_limit: usize,
+    site_limits: HashMap<LayoutKind, usize>,
     sites: BTreeMap<SiteId, Site<'a>>,
     slot_counts: BTreeMap<NodeId, usize>,
     rebalancing: Rebalancing,
@@ -92,7 +92,9 @@ impl<'a> MovePlanner<'a> {
         Self {
             profile,
             topology,
-            site_limit: topology.get_site_slot_limit(profile),
+            site_limits: (profile.iter_layouts())
+                .map(|layout| (layout.kind(), topology.get_site_slot_limit(layout)))
+                .collect(),
             sites,
             slot_counts,
             rebalancing,
@@ -136,7 +138,7 @@ impl<'a> MovePlanner<'a> {
         let is_improvement = if source.site == target.site {
             source.id != target.id && self.get_load(target, 0) < self.get_load(source, 1)
         } else {
-            self.assign_home_sites(volume)[self.profile.group_layout().group_of(index)]
+            self.assign_home_sites(volume)[volume.get_layout(self.profile).group_of(index)]
                 == Some(target.site)
         };
         source.is_draining() || (self.rebalancing != Rebalancing::Disabled && is_improvement)
@@ -166,11 +168,13 @@ impl<'a> MovePlanner<'a> {
         let mut moves: Vec<Newcomer> = Vec::new();
         for (slot, _) in volume.iter_slots() {
             let index = slot.as_usize();
-            let home = home_sites[self.profile.group_layout().group_of(index)];
+            let home = home_sites[volume.get_layout(self.profile).group_of(index)];
             let Some(site) = home.filter(|_| slot_sites[index] != home) else {
                 continue;
             };
-            if slot_sites.iter().filter(|&&site| site == home).count() >= self.site_limit {
+            if slot_sites.iter().filter(|&&site| site == home).count()
+                >= self.site_limits[&volume.layout]
+            {
                 continue;
             }
             let spare_nodes = self
@@ -190,9 +194,13 @@ impl<'a> MovePlanner<'a> {
     /// Gives each group a site that is large enough for it: a site of its own where possible, and
     /// among those the one that already holds most of the group.
     fn assign_home_sites(&self, volume: &Volume) -> Vec<Option<SiteId>> {
-        let group_size = self.profile.min_group_size();
+        let (layout, slot_sites) = (
+            volume.get_layout(self.profile),
+            self.list_slot_sites(volume),
+        );
         let mut candidates = Vec::new();
-        for (group, slot_sites) in self.list_slot_sites(volume).chunks(group_size).enumerate() {
+        for (group, slots) in layout.iter_groups().enumerate() {
+            let (group_size, slot_sites) = (slots.len(), &slot_sites[slots]);
             for (&id, site) in &self.sites {
                 let held_count = slot_sites.iter().filter(|&&site| site == Some(id)).count();
                 // Spreads the groups of different volumes over equally suitable sites.
@@ -205,7 +213,7 @@ impl<'a> MovePlanner<'a> {
         }
         candidates.sort_unstable();
         let mut home_sites = vec![None; self.profile.group_count()];
-        for max_group_count in 1..=self.site_limit / group_size {
+        for max_group_count in 1..=self.site_limits[&volume.layout] / layout.max_group_size() {
             for &(.., group, site) in &candidates {
                 let groups = home_sites.iter().filter(|&&home| home == Some(site));
                 if home_sites[group].is_none() && groups.count() < max_group_count {

@@ -101,7 +101,7 @@ pub fn choose_newcomers(
             for &slot in &slots {
                 holders[slot.as_usize()] = holders[slot.as_usize()].or_else(|| {
                     choose_replacement(
-                        profile,
+                        volume.get_layout(profile),
                         topology,
                         &holders,
                         slot,
@@ -170,10 +170,8 @@ fn is_in_group_site(
     slot: SlotIndex,
     node: NodeId,
 ) -> bool {
-    let group_slots = &volume.slots[profile
-        .group_layout()
-        .group_slots(profile.group_layout().group_of(slot.as_usize()))];
-    group_slots
+    let layout = volume.get_layout(profile);
+    volume.slots[layout.group_slots(layout.group_of(slot.as_usize()))]
         .iter()
         .any(|slot| get_site(topology, slot.node) == get_site(topology, node))
 }

@@ -60,7 +60,13 @@ impl Cluster {
         }
         for id in (0..config.volume_count.get() as u64).map(VolumeId) {
             let Self { topology, rng, .. } = &mut cluster;
-            let holders = place_volume(config.profile, topology, |_| true, |_| 0, rng)?;
+            let holders = place_volume(
+                config.profile.group_layout(),
+                topology,
+                |_| true,
+                |_| 0,
+                rng,
+            )?;
             let create_slot = |node| Slot::new(node, Generation::default());
             let slots = holders.into_iter().map(create_slot).collect();
             cluster.volumes.push(Volume::new(id, matrix.clone(), slots));

@@ -377,14 +377,15 @@ impl Opener {
         };
         let rng = &mut rand::rng();
         let placement = place_spread_volume(
-            profile,
+            profile.group_layout(),
             topology,
             is_usable,
             get_slot_count,
             preference,
             rng,
         );
-        let is_aligned = |holders: &Vec<_>| has_one_site_per_group(profile, topology, holders);
+        let is_aligned =
+            |holders: &Vec<_>| has_one_site_per_group(profile.group_layout(), topology, holders);
         // The first nodes to come up would otherwise get volumes with groups split across sites.
         if self.is_cluster_starting(view) && !placement.as_ref().is_ok_and(is_aligned) {
             return Err(OpenError::Starting);

@@ -253,8 +253,13 @@ impl Observations {
     }
 
     pub(super) fn assess_writes(&self, remaining: &Topology, report: &mut StopReport) {
-        if let Err(error) = place_volume(self.profile, remaining, |_| true, |_| 0, &mut rand::rng())
-        {
+        if let Err(error) = place_volume(
+            self.profile.group_layout(),
+            remaining,
+            |_| true,
+            |_| 0,
+            &mut rand::rng(),
+        ) {
             report.add_finding(
                 self.request.require_writes,
                 WritesStop.with_message(format!("Writes would stop: {error}.")),
