@@ -49,7 +49,7 @@ pub(crate) fn start_gateway(
     let (tasks, history) = (TaskGroup::default(), access_clock.history.clone());
     let mut registry = Registry::with_prefix("clast");
     let peer_health = PeerHealth::new(&cluster, tasks.clone());
-    let certifier = Arc::new(Certifier::new(cluster.profile));
+    let certifier = Arc::new(Certifier::default());
     let (damage_reporter, damage_receiver) = DamageReporter::create_queue();
     let history_checker = HistoryChecker {
         cluster: cluster.clone(),

@@ -299,7 +299,7 @@ impl Recovery {
         }
 
         let cluster_epoch = epochs.get(&GroupId::Cluster).copied();
-        let certifier = Certifier::new(cluster.profile);
+        let certifier = Certifier::default();
         let mut restrictions = Restrictions::default();
         let mut holes = if let Some(epoch) = cluster_epoch {
             report_step("reconciling the volume table with the slot files");

@@ -319,12 +319,12 @@ impl Evidence {
                     .iter()
                     .map(|choice| Some(&choice.as_ref()?.file.row[..])),
             );
-            if let Some(matrix) = complete_matrix(self.profile, base, &rows) {
-                return matrix;
-            }
-            let dropped = choices
-                .iter()
-                .flatten()
+            let suspects = match complete_matrix(self.profile.group_layout(), base, &rows) {
+                Ok(matrix) => return matrix,
+                Err(suspects) => suspects,
+            };
+            let dropped = (suspects.iter())
+                .filter_map(|slot| choices[slot].as_ref())
                 .min_by_key(|Choice { file, valid }| {
                     let is_unchanged =
                         base.is_some_and(|base| base.row(file.id.slot.as_usize()) == file.row);

@@ -262,7 +262,7 @@ impl TargetPlanner {
                 let targets = draw(Some(self.mode), draw_index);
                 let updated = apply_targets(&volume.matrix, &targets);
                 if certifier
-                    .certify_update(Arc::clone(&volume.matrix), updated)
+                    .certify_update(profile.group_layout(), Arc::clone(&volume.matrix), updated)
                     .await
                 {
                     return Some(targets);

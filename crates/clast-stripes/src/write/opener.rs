@@ -328,7 +328,8 @@ impl Opener {
         if let Some(matrix) = self.cluster.get_view().template_matrix() {
             return Ok(Arc::clone(matrix));
         }
-        let matrix = self.certifier.draw_certified_matrix().await;
+        let layout = self.cluster.profile.group_layout();
+        let matrix = self.certifier.draw_certified_matrix(layout).await;
         self.cluster.metadata.set_template_matrix(matrix).await
     }
 
