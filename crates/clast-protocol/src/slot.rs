@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clast_codec::AuditSeed;
 use clast_planner::{RangeSet, SlotFileId, WriteEpoch};
-use clast_raft::BootstrapId;
+use clast_rpc::BootstrapId;
 use serde::{Deserialize, Serialize};
 
 use crate::record::ChunkIdentity;

@@ -5,6 +5,7 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+pub use clast_rpc::BootstrapId;
 use clast_rpc::FormatVersion;
 use serde::{Deserialize, Serialize};
 
@@ -55,30 +56,9 @@ impl fmt::Display for ReplicaId {
     }
 }
 
-/// Identifies one history of a group. Replicas of different histories never exchange data.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BootstrapId {
-    /// Drawn at random when the cluster is created.
-    pub origin: u64,
-    /// The recovery that last restored the group, or 0.
-    pub recovery_epoch: u32,
-}
-
 /// Returns whether a cluster of `origin` may take over the processes and data of `earlier_origin`.
 pub(crate) fn continues_origin(origin: u64, earlier_origin: u64) -> bool {
     origin == earlier_origin || origin == BootstrapId::REBUILT_ORIGIN
-}
-
-impl BootstrapId {
-    /// The origin of a cluster that was recovered when no reachable node knew the original one.
-    pub(crate) const REBUILT_ORIGIN: u64 = 0;
-
-    pub(crate) fn from_origin(origin: u64) -> Self {
-        Self {
-            origin,
-            recovery_epoch: 0,
-        }
-    }
 }
 
 /// A node's certified name and site, and its address.

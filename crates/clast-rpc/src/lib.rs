@@ -7,6 +7,7 @@
 //! A [`Method`] describes a call, a [`Client`] makes it, and [`serve`] answers it with the handlers
 //! of a [`Router`]. Both ends authenticate with a [`Bundle`] from the cluster's certificate authority.
 
+mod bootstrap_id;
 mod client;
 mod congestion;
 mod credentials;
@@ -29,6 +30,7 @@ mod socket;
 mod tcp;
 mod warm_up;
 
+pub use bootstrap_id::BootstrapId;
 pub use client::{ByteCounts, Client, ConnectionMonitor, Peer};
 pub use credentials::{
     Bundle, Certificate, ClusterId, ClusterParameters, CredentialError, GatewayKeys, Identity,
