@@ -6,7 +6,7 @@
 use std::{fmt, path::Path, time::SystemTime};
 
 use aws_lc_rs::{encoding::AsBigEndian, signature::Ed25519KeyPair};
-use clast_codec::Profile;
+use clast_codec::Layout;
 use clast_rpc::credential_format::{
     BundleFile, MasterSecret, NODE_SERVER_NAME, load_file, save_file, validate_name,
 };
@@ -56,7 +56,7 @@ pub struct IssueOptions {
 
 impl Authority {
     /// Creates a cluster: a new ID, CA key and master secret.
-    pub fn generate(profile: Profile, catalog_shard_count: u32) -> Result<Self, AuthorityError> {
+    pub fn generate(layout: Layout, catalog_shard_count: u32) -> Result<Self, AuthorityError> {
         if catalog_shard_count == 0 {
             return Err(
                 CredentialError::for_field("catalog_shard_count", "must be at least 1").into(),
@@ -76,7 +76,8 @@ impl Authority {
             master_secret: MasterSecret::generate(),
             parameters: ClusterParameters {
                 cluster_id,
-                profile,
+                profile: layout.profile(),
+                initial_layout: layout.kind(),
                 catalog_shard_count,
             },
         }))

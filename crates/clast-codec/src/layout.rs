@@ -238,6 +238,40 @@ impl Layout {
         (self.iter_groups().map(SlotSet::from_iter)).chain(cross_groups)
     }
 
+    /// Returns cheap slots among `usable` of which `slot` is a combination by local checks alone.
+    ///
+    /// A check may rely on another unusable slot that a further check recovers. `get_cost` must not
+    /// decrease when a set grows. Returns `None` if `slot` is in a stopping set.
+    pub fn find_local_sources<Cost: Ord>(
+        self,
+        slot: usize,
+        usable: SlotSet,
+        get_cost: impl Fn(SlotSet) -> Cost,
+    ) -> Option<SlotSet> {
+        let mut recovered: Vec<(usize, SlotSet)> = Vec::new();
+        let mut known = usable - SlotSet::from_iter([slot]);
+        // As in Dijkstra's algorithm, each round settles the slot with the cheapest sources.
+        loop {
+            let candidates = self
+                .iter_local_checks()
+                .filter(|&check| (check - known).len() == 1);
+            let candidates = candidates.flat_map(|check| {
+                let indirect = recovered
+                    .iter()
+                    .filter(|&&(other, _)| check.contains(other));
+                let sources =
+                    indirect.fold(check & known & usable, |set, &(_, sources)| set | sources);
+                (check - known).iter().map(move |target| (target, sources))
+            });
+            let (target, sources) = candidates.min_by_key(|&(_, sources)| get_cost(sources))?;
+            if target == slot {
+                return Some(sources);
+            }
+            known.insert(target);
+            recovered.push((target, sources));
+        }
+    }
+
     /// Returns how many further losses of any slots a certified matrix is proved to survive after
     /// the loss of `lost`. It is negative if the certificate does not cover `lost` itself.
     pub fn get_margin(self, lost: SlotSet) -> i64 {

@@ -64,7 +64,7 @@ impl GatewayConfig {
             cache_size: 1 << 30,
             disk_cache: None,
             read_memory: None,
-            write_memory: 288 << 20,
+            write_memory: 576 << 20,
             spool_size: None,
             upload_expiry: Duration::from_hours(7 * 24),
             volume_size: 1 << 40,
@@ -89,6 +89,8 @@ impl GatewayConfig {
     pub(crate) fn get_write_config(&self) -> WriteConfig {
         WriteConfig {
             write_memory: self.write_memory,
+            volume_size: self.volume_size,
+            repair_mode: self.repair_mode,
             spool_size: self.spool_size,
             max_active_volumes: self.max_active_volumes,
         }

@@ -67,7 +67,7 @@ pub(crate) fn start_gateway(
     );
     let opener = Opener::new(
         cluster.clone(),
-        config.volume_size,
+        &config.get_write_config(),
         peer_health.clone(),
         certifier.clone(),
         history.clone(),
@@ -224,6 +224,7 @@ pub(crate) fn start_gateway(
         membership: MembershipCommands {
             cluster: cluster.clone(),
             default_scrub_interval: config.scrub_interval,
+            repair_mode: config.repair_mode,
         },
         disks: DiskCommands {
             cluster: cluster.clone(),

@@ -1,5 +1,6 @@
 //! The format versions that the values inside commands require.
 
+use clast_codec::LayoutKind;
 use clast_planner::{Volume, VolumeClass};
 use clast_rpc::FormatVersion;
 
@@ -28,7 +29,18 @@ impl Versioned for Volume {
             true => FormatVersion::UNREFERENCED_MARKS,
             false => FormatVersion::V1,
         };
-        field_format.max(self.id.get_class().get_required_format())
+        field_format
+            .max(self.id.get_class().get_required_format())
+            .max(self.layout.get_required_format())
+    }
+}
+
+impl Versioned for LayoutKind {
+    fn get_required_format(&self) -> FormatVersion {
+        match self {
+            Self::Groups => FormatVersion::V1,
+            Self::Grid => FormatVersion::GRID_LAYOUT,
+        }
     }
 }
 

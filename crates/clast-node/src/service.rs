@@ -290,6 +290,7 @@ impl StorageNode {
             request.write_epoch,
             request.length,
             request.optional_tail_length,
+            request.layout,
         )
         .await
     }

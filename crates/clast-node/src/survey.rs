@@ -34,6 +34,7 @@ impl StorageNode {
             length: slot.length(),
             write_epoch: slot.get_write_epoch(),
             marks_unfinished_transfer: slot.marks_unfinished_transfer(),
+            layout: slot.get_layout(),
             was_opened: slot.get_open_time().is_some(),
         });
         Ok(headers.collect())

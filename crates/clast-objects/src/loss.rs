@@ -105,12 +105,19 @@ impl Objects {
                 )
             });
         }
-        let mut statuses = vec![SlotStatus::Available; profile.group_layout().slot_count()];
-        let estimate_costs = || vec![Duration::ZERO; profile.group_layout().slot_count()];
+        let mut statuses = vec![SlotStatus::Available; volume.slots.len()];
+        let estimate_costs = || vec![Duration::ZERO; volume.slots.len()];
         while let Some((index, lacks_record)) = checks.next().await {
             if lacks_record {
                 statuses[index.as_usize()] = SlotStatus::Failed;
-                if plan_read(profile, &volume.matrix, &statuses, symbols, estimate_costs).is_none()
+                if plan_read(
+                    volume.get_layout(profile),
+                    &volume.matrix,
+                    &statuses,
+                    symbols,
+                    estimate_costs,
+                )
+                .is_none()
                 {
                     return Ok(true);
                 }

@@ -7,6 +7,7 @@ pub mod capacity;
 mod disks;
 pub mod epochs;
 mod ids;
+pub mod layout_fit;
 pub mod placement;
 mod range_set;
 pub mod read;

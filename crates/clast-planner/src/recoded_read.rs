@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use clast_codec::{DecodePlan, Matrix, Profile, combine_rows};
+use clast_codec::{DecodePlan, Layout, Matrix, combine_rows};
 
 use crate::SiteId;
 use crate::read::{ReadPlan, SlotStatus};
@@ -67,7 +67,7 @@ pub fn plan_site_sums(
 /// the groups that have lost an input. Any other slot would change the weights of every site.
 pub fn reuse_sums(
     plan: &mut ReadPlan,
-    profile: Profile,
+    layout: Layout,
     matrix: &Matrix,
     statuses: &[SlotStatus],
     sum_rows: &[Vec<u8>],
@@ -85,10 +85,7 @@ pub fn reuse_sums(
         (0..slot_count + sum_rows.len()).partition(is_new);
     new_slots.retain(|&slot| {
         statuses[slot] == SlotStatus::Available
-            && profile
-                .group_layout()
-                .group_slots(profile.group_layout().group_of(slot))
-                .any(has_gap)
+            && layout.group_slots(layout.group_of(slot)).any(has_gap)
     });
     new_slots.sort_by_key(|slot| !unsummed_slots.contains(slot));
     candidates.extend(new_slots);

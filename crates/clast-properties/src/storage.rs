@@ -22,6 +22,7 @@ use crate::{Target, correct_crc};
 const PLAIN_FRAGMENT_HEADER_LENGTH: usize = 34;
 const INTERLEAVED_FRAGMENT_HEADER_LENGTH: usize = 85;
 const PARAMETERS: ClusterParameters = ClusterParameters {
+    initial_layout: clast_codec::LayoutKind::Groups,
     cluster_id: ClusterId([7; 16]),
     profile: Profile::SMALL,
     catalog_shard_count: 1,

@@ -17,7 +17,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use clast_codec::combine_rows;
+use clast_codec::{LayoutKind, combine_rows};
 use clast_planner::{SiteId, SlotFileId, Timestamp, VolumeEpoch};
 use clast_rpc::{CallError, Peer, Ticket};
 use serde::{Deserialize, Serialize};
@@ -265,6 +265,9 @@ pub struct BeginTransfer {
     /// long, its header has [`WriteEpoch::UNFINISHED`](clast_planner::WriteEpoch::UNFINISHED).
     #[serde(default)]
     pub committed_length: u64,
+    /// The volume's layout, which the header of a new file names.
+    #[serde(default, skip_serializing_if = "LayoutKind::is_groups")]
+    pub layout: LayoutKind,
     #[serde(default = "get_default_class")]
     pub class: IoClass,
 }

@@ -29,11 +29,12 @@ pub struct ChainRun<'a> {
 }
 
 impl<'a> ChainRun<'a> {
-    /// Opens the targets' files for the last hop. `committed_length` is that of the volume.
+    /// Opens the targets' files for the last hop. `committed_length` and `layout` are those of the volume.
     pub async fn begin_transfers(
         client: &'a Client,
         plan: &'a ChainPlan,
         committed_length: u64,
+        layout: clast_codec::LayoutKind,
     ) -> Result<Self, ChainError> {
         if !plan.span.range.is_empty() {
             plan.check_target_rows()?;
@@ -50,6 +51,7 @@ impl<'a> ChainRun<'a> {
             row: target.row.clone(),
             span: plan.span.clone(),
             committed_length,
+            layout,
             class: plan.class,
         })
         .await?;

@@ -3,7 +3,7 @@
 use std::ops::{AddAssign, Range};
 use std::time::Duration;
 
-use clast_codec::AuditSeed;
+use clast_codec::{AuditSeed, LayoutKind};
 use clast_planner::{RangeSet, SlotFileId, WriteEpoch};
 use clast_rpc::BootstrapId;
 use serde::{Deserialize, Serialize};
@@ -117,6 +117,9 @@ pub struct OpenSlot {
     /// them is extended with a hole, and a shorter one is lost.
     #[serde(default)]
     pub optional_tail_length: u64,
+    /// The volume's layout, which the header of a new file names.
+    #[serde(default, skip_serializing_if = "LayoutKind::is_groups")]
+    pub layout: LayoutKind,
     /// The history of the `cluster` group for which the sender acts.
     #[serde(default)]
     pub history: Option<BootstrapId>,

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use clast_codec::LayoutKind;
 use clast_planner::{Generation, SlotFileId, VolumeId, WriteEpoch};
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +47,9 @@ pub struct SlotHeader {
     /// Whether `write_epoch` is known to be [`WriteEpoch::UNFINISHED`] until the file's transfer has finished.
     #[serde(default)]
     pub marks_unfinished_transfer: bool,
+    /// The layout of the file's volume.
+    #[serde(default, skip_serializing_if = "LayoutKind::is_groups")]
+    pub layout: LayoutKind,
 }
 
 /// Scans the records from `offset`, as far as the node chooses.

@@ -206,10 +206,7 @@ impl<'a> Rebuild<'a> {
             for (&slot, absences) in &mut evidence.absences {
                 *absences = absences.difference(&volume.get_omitted_ranges(slot));
             }
-            for range in evidence
-                .find_released_ranges(self.cluster.profile, &volume.matrix)
-                .iter()
-            {
+            for range in evidence.find_released_ranges(&volume.matrix).iter() {
                 holes.undecodable.insert(range.clone());
                 holes.unreferenced.insert(range);
             }

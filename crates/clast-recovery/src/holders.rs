@@ -47,9 +47,8 @@ fn find_spare_node(
     let sites = Vec::from_iter(
         (volume.slots.iter()).map(|slot| topology.get_node(slot.node).map(|node| node.site)),
     );
-    let group_sites = &sites[profile
-        .group_layout()
-        .group_slots(profile.group_layout().group_of(index))];
+    let layout = volume.get_layout(profile);
+    let group_sites = &sites[layout.group_slots(layout.group_of(index))];
     let spare_nodes = (topology.nodes()).filter(|node| volume.iter_nodes().all(|id| id != node.id));
     let best = spare_nodes.min_by_key(|node| {
         let site = Some(node.site);

@@ -27,6 +27,7 @@ mod conflicts;
 mod coverage;
 mod finalization;
 mod holders;
+mod layout;
 mod manifests;
 mod matrix;
 mod objects;

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use clast_codec::{Matrix, Profile};
+use clast_codec::{Layout, Matrix, Profile};
 use clast_planner::repair::find_unreferenced_holes;
 use clast_planner::{
     Generation, NodeId, RangeSet, RetainedFile, Slot, SlotFileId, SlotIndex, SlotState, Volume,
@@ -46,6 +46,7 @@ pub(crate) struct VerifiedFile {
 #[derive(Clone)]
 pub(crate) struct Evidence {
     pub profile: Profile,
+    pub layout: Layout,
     pub format: FormatVersion,
     pub id: VolumeId,
     pub entry: Option<Arc<Volume>>,
@@ -110,8 +111,7 @@ impl Evidence {
             .unwrap_or_default();
         let file_runs = self.files.iter().flat_map(|file| &file.runs);
         let extents = compute_epoch_extents(file_runs.chain(&entry_runs));
-        let mut choices =
-            Vec::from_iter((0..self.profile.group_layout().slot_count()).map(|_| None));
+        let mut choices = Vec::from_iter((0..self.layout.slot_count()).map(|_| None));
         self.choose_files(&mut choices, &extents, |_| true);
         let matrix = self.certify_choices(&mut choices);
         // Otherwise a dropped file would displace its slot's replacement after every repair.
@@ -129,6 +129,7 @@ impl Evidence {
             length = length.max(coverage.probable_length);
         }
         let mut volume = Volume::new(self.id, matrix, Vec::new());
+        volume.layout = self.layout.kind();
         volume.committed_length = length;
         volume.write_epochs =
             Vec::from_iter(extents.iter().map(|(&epoch, extent)| (epoch, extent.start)));

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use clast_codec::{Matrix, Profile};
+use clast_codec::Matrix;
 use clast_planner::{RangeSet, SlotIndex, Volume};
 use clast_protocol::CountHoleBytes;
 use clast_protocol::record::ChunkKind;
@@ -85,12 +85,12 @@ impl ReleaseEvidence {
 
     /// Returns the ranges that cannot be decoded even with every slot that was not audited. By I1,
     /// more slots lack them than failures can explain.
-    pub fn find_released_ranges(&self, profile: Profile, matrix: &Matrix) -> RangeSet {
+    pub fn find_released_ranges(&self, matrix: &Matrix) -> RangeSet {
         let ranges = self.absences.values().flat_map(RangeSet::iter);
         let boundaries = BTreeSet::from_iter(ranges.flat_map(|range| [range.start, range.end]));
         let mut released = RangeSet::default();
         for (&start, &end) in boundaries.iter().zip(boundaries.iter().skip(1)) {
-            let other_slots = (0..profile.group_layout().slot_count()).filter(|&index| {
+            let other_slots = (0..matrix.row_count()).filter(|&index| {
                 self.absences
                     .get(&SlotIndex::from_usize(index))
                     .is_none_or(|absent| !absent.contains(start))
@@ -112,8 +112,10 @@ mod tests {
 
     #[test]
     fn only_an_undecodable_range_without_a_manifest_copy_is_released() {
-        let matrix =
-            clast_codec::draw_certified_matrix(Profile::SMALL.group_layout(), &mut rand::rng());
+        let matrix = clast_codec::draw_certified_matrix(
+            clast_codec::Profile::SMALL.group_layout(),
+            &mut rand::rng(),
+        );
         let mut evidence = ReleaseEvidence::default();
         let all_but_one = [1, 2, 3, 4, 5, 6, 7, 8];
         for (start, slots) in [
@@ -129,7 +131,7 @@ mod tests {
         evidence.add_proven_record(ChunkKind::Attachment, 20..30);
         evidence.add_proven_record(ChunkKind::ManifestCopy, 30..40);
         assert_eq!(
-            evidence.find_released_ranges(Profile::SMALL, &matrix),
+            evidence.find_released_ranges(&matrix),
             vec![(20, 30)].into()
         );
     }

@@ -25,6 +25,7 @@ use futures::future::join_all;
 use tokio::time::Instant;
 
 use crate::RETRY_DELAY;
+use crate::layout::choose_layout;
 use crate::reconcile::{Evidence, VerifiedFile};
 use crate::runs::{get_record_range, intersect_runs, list_committed_runs};
 
@@ -117,12 +118,24 @@ pub(crate) async fn collect_evidence(
     // A volume has one key, so records of an older one were forged after that key had leaked.
     let tag_key_id = files.iter().filter_map(|file| file.tag_key_id).max();
     files.retain(|file| file.tag_key_id.is_none() || file.tag_key_id == tag_key_id);
+    let is_verified = |(node, header): &&(&Node, SlotHeader)| {
+        (files.iter()).any(|file| (file.node, file.id) == (node.id, header.slot_file))
+    };
+    let claims = headers
+        .iter()
+        .filter(is_verified)
+        .map(|(node, header)| (node.id, header.layout));
+    let layout = choose_layout(cluster.profile, entry.map(|entry| entry.layout), claims);
     Evidence {
         profile: cluster.profile,
+        layout,
         format: cluster.rpc.get_active_format(),
         id,
-        entry: entry.cloned(),
-        template_matrix: view.template_matrix().cloned(),
+        entry: entry.filter(|entry| entry.layout == layout.kind()).cloned(),
+        template_matrix: view
+            .template_matrix()
+            .filter(|_| layout.kind().is_groups())
+            .cloned(),
         files,
         unaudited_nodes,
         listed_nodes: listing.nodes.clone(),

@@ -322,6 +322,7 @@ pub(crate) async fn fence_holders(cluster: &ClusterHandle, topology: &Topology, 
             write_epoch: volume.current_write_epoch(),
             length: volume.committed_length,
             optional_tail_length: volume.get_optional_tail_length(slot),
+            layout: volume.layout,
             history: cluster.get_history(),
         };
         let peer = get_peer(topology.get_node(slot.node)?);

@@ -93,5 +93,5 @@ fn was_never_written(topology: &Topology, evidence: &Evidence, reconciled: &Reco
     reconciled.volume.committed_length == 0
         && files.iter().all(|file| file.runs.is_empty())
         && (evidence.listed_files.iter()).all(|&id| files.iter().any(|file| file.id == id))
-        && emptied_nodes.count() + profile.tolerance() < profile.group_layout().slot_count()
+        && emptied_nodes.count() + profile.tolerance() < profile.min_slot_count()
 }

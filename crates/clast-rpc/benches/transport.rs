@@ -90,7 +90,7 @@ fn main() {
         }
     });
 
-    let authority = Authority::generate(Profile::DEFAULT, 1).unwrap();
+    let authority = Authority::generate(Profile::DEFAULT.group_layout(), 1).unwrap();
     let gateway = authority.issue(Role::Gateway, "gateway", "site").unwrap();
     let mut file = Arc::new(tempfile::tempfile().unwrap());
     file.write_all(&vec![1; RECORD_COUNT * RECORD_LENGTH])

@@ -63,6 +63,8 @@ impl FormatVersion {
     pub const V17: Self = Self(17);
     /// The commands and rules that `docs/formats.md` lists for this version.
     pub const V18: Self = Self(18);
+    /// Volumes with the grid layout, and the setting `layout`.
+    pub const GRID_LAYOUT: Self = Self(19);
 
     /// The highest version of the previous release. A peer that does not support it is refused.
     pub const PREVIOUS_RELEASE: Self = Self::V2;

@@ -136,7 +136,7 @@ impl Cluster {
             parameters.shard_count,
             members,
         );
-        let authority = Authority::generate(profile, parameters.shard_count)?;
+        let authority = Authority::generate(profile.group_layout(), parameters.shard_count)?;
         let observer = authority.issue(Role::Gateway, "observer", &parameters.get_site(0))?;
         let cluster: &Self = Box::leak(Box::new(Self {
             profile,

@@ -92,7 +92,7 @@ fn find_volume(view: &ClusterView, chunk: ChunkRef) -> Result<&Volume, Violation
 
 fn check_volume(profile: Profile, volume: &Volume) -> Result<(), Violation> {
     InvalidVolume.require_that(
-        certify(profile.group_layout(), &volume.matrix).is_ok(),
+        certify(volume.get_layout(profile), &volume.matrix).is_ok(),
         || format!("the matrix of volume {} is not certified", volume.id),
     )?;
     let mut nodes = BTreeSet::new();

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use clast_codec::Profile;
+use clast_codec::{Layout, LayoutKind, Profile};
 use clast_protocol::MAX_READ_LENGTH;
 use clast_protocol::record::get_record_length;
 
@@ -33,6 +33,16 @@ pub fn parse_profile(text: &str) -> anyhow::Result<Profile> {
         _ => bail!(
             "expected default, small or SYMBOLS,GROUPS,GROUP_SIZE,TOLERANCE,CHUNK_SIZE such as 32,6,8,10,4MiB"
         ),
+    }
+}
+
+/// Returns the layout that `--layout` names. The default is the grid, if `profile` has one.
+pub fn select_layout(profile: Profile, kind: Option<LayoutKind>) -> anyhow::Result<Layout> {
+    match kind {
+        Some(kind) => profile.get_layout(kind).with_context(|| {
+            format!("--layout is {kind}, which only the default and the small profile have")
+        }),
+        None => Ok(profile.group_layout()),
     }
 }
 

@@ -39,6 +39,14 @@ pub(super) async fn export_fragment(request: &AdminRequest<'_>) -> S3Result<Http
         Err(error @ ExportError::NoSuchChunk { .. }) => {
             return Err(s3_error!(InvalidArgument, "{error}"));
         }
+        Err(error @ ExportError::NoSuchSlot { .. }) => {
+            let mut error = s3s::S3Error::with_message(
+                s3s::S3ErrorCode::Custom("NoSuchSlot".into()),
+                error.to_string(),
+            );
+            error.set_status_code(StatusCode::NOT_FOUND);
+            return Err(error);
+        }
         Err(error) => return Err(s3_error!(NoSuchResource, "{error}")),
     };
     update_record(|record| record.mark_file_data());

@@ -257,7 +257,7 @@ fn count_missing_writable_nodes(report: &StatusReport) -> usize {
 fn advise_on_writes(report: &StatusReport) -> Option<String> {
     let count = count_missing_writable_nodes(report);
     let mut site_clause = String::new();
-    if report.writable_node_count + count > report.profile.group_layout().slot_count() {
+    if report.writable_node_count + count > report.profile.min_slot_count() {
         let limit = report.profile.tolerance();
         site_clause = format!(", in sites that have fewer than {limit}");
     }

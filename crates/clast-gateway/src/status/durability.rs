@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use clast_codec::Profile;
+use clast_codec::{Layout, Profile, SlotSet};
 use clast_maintenance::integrity::VolumeLoss;
 use clast_planner::{RangeSet, Slot, Topology, Volume};
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ const MAX_LISTED_VOLUME_COUNT: usize = 10;
 /// The redundancy of the volumes that hold data.
 ///
 /// A volume's *loss margin* is the profile's tolerance minus the most slots that are unavailable or
-/// damaged for any one chunk. Below zero the certificate no longer applies, and the rank decides.
+/// damaged for any one chunk, or what its layout certifies beyond a whole group if that is more. Below zero the certificate no longer applies, and the rank decides.
 /// Margins and missing bytes leave out the ranges whose loss is acknowledged.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DurabilityReport {
@@ -133,12 +133,14 @@ pub(super) fn compute_loss_margin(
     ignored_ranges: &RangeSet,
 ) -> i64 {
     iter_usable_sets(&list_available_slots(topology, volume), ignored_ranges)
-        .map(|usable| compute_chunk_margin(profile, &usable))
+        .map(|usable| compute_chunk_margin(volume.get_layout(profile), &usable))
         .fold(profile.tolerance() as i64, i64::min)
 }
 
-fn compute_chunk_margin(profile: Profile, usable_slots: &[usize]) -> i64 {
-    profile.tolerance() as i64 - (profile.group_layout().slot_count() - usable_slots.len()) as i64
+fn compute_chunk_margin(layout: Layout, usable_slots: &[usize]) -> i64 {
+    layout.get_margin(
+        SlotSet::from_iter(0..layout.slot_count()) - usable_slots.iter().copied().collect(),
+    )
 }
 
 fn list_available_slots<'a>(topology: &Topology, volume: &'a Volume) -> Vec<(usize, &'a Slot)> {

@@ -101,8 +101,7 @@ pub struct StatusReport {
 impl StatusReport {
     /// Returns how many nodes can fail before writes stop, or minus the number that writes lack.
     pub(super) fn count_spare_nodes(&self) -> i64 {
-        let surplus =
-            self.writable_node_count as i64 - self.profile.group_layout().slot_count() as i64;
+        let surplus = self.writable_node_count as i64 - self.profile.min_slot_count() as i64;
         self.site_spare_node_count.unwrap_or(surplus)
     }
 
@@ -240,6 +239,9 @@ pub struct VolumeReport {
     /// Whether the volume stores files, or the parts of open multipart uploads.
     #[serde(default)]
     pub class: clast_planner::VolumeClass,
+    /// The arrangement of the slots.
+    #[serde(default)]
+    pub layout: clast_codec::LayoutKind,
     /// The version of the entry.
     pub epoch: u64,
     /// The committed length of each slot file in bytes.
@@ -278,6 +280,9 @@ pub struct SlotReport {
     pub site: String,
     /// The index of the slot's group.
     pub group: usize,
+    /// The slot's cross group, if the volume has a grid and the slot is in one.
+    #[serde(default)]
+    pub cross_group: Option<usize>,
     /// Whether the slot can be read.
     pub state: SlotStatus,
     /// The generation in the name of the slot file.

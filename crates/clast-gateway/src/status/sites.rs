@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use clast_codec::Profile;
+use clast_codec::{Layout, Profile, SlotSet};
 use clast_metadata::ClusterView;
 use clast_planner::repair::{find_all_undecodable_ranges, find_rank_deficient_ranges, is_usable};
 use clast_planner::{SiteId, Topology, Volume};
@@ -51,6 +51,19 @@ fn is_quorum_dependent(group: &RaftGroupReport, nodes: &[&NodeReport]) -> bool {
         .is_some_and(|margin| (0..active_voters.count() as i64).contains(&margin))
 }
 
+/// Spares each report an elimination for most volumes and sites. Without cross groups, random rows
+/// with a spare dimension lack full rank with a probability of about 2^-16.
+fn is_probably_decodable(layout: Layout, slots: SlotSet) -> bool {
+    let count_dimensions = |group: SlotSet| (group & slots).len().min(group.len() - 1);
+    layout.is_tolerated(SlotSet::from_iter(0..layout.slot_count()) - slots)
+        || (layout.cross_group_count() == 0
+            && layout
+                .iter_local_checks()
+                .map(count_dimensions)
+                .sum::<usize>()
+                > layout.symbol_count())
+}
+
 /// Adds the sites without which a decodable range of `volume` is below full rank.
 fn add_needed_sites(
     profile: Profile,
@@ -58,6 +71,7 @@ fn add_needed_sites(
     volume: &Volume,
     needed_sites: &mut BTreeSet<SiteId>,
 ) {
+    let layout = volume.get_layout(profile);
     // A slot that is not usable has no site.
     let slot_sites = Vec::from_iter(volume.slots.iter().map(|slot| {
         let node = topology.get_node(slot.node)?;
@@ -65,16 +79,10 @@ fn add_needed_sites(
     }));
     for &site in BTreeSet::from_iter(slot_sites.iter().flatten()) {
         let is_remaining = |index: usize| slot_sites[index].is_some_and(|other| other != site);
-        let group_ranks = (0..profile.group_count()).map(|group| {
-            let slots = profile
-                .group_layout()
-                .group_slots(group)
-                .filter(|&index| is_remaining(index) && volume.slots[index].damaged.is_empty());
-            slots.count().min(profile.min_group_size() - 1)
-        });
-        // Random rows with a spare dimension lack full rank with a probability of about 2^-16. That
-        // does not justify an elimination for each volume and site in every report.
-        if needed_sites.contains(&site) || group_ranks.sum::<usize>() > profile.symbol_count() {
+        let is_intact =
+            |&index: &usize| is_remaining(index) && volume.slots[index].damaged.is_empty();
+        let intact_slots = SlotSet::from_iter((0..layout.slot_count()).filter(is_intact));
+        if needed_sites.contains(&site) || is_probably_decodable(layout, intact_slots) {
             continue;
         }
         let lost_ranges =

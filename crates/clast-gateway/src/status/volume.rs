@@ -14,7 +14,7 @@ pub(super) fn describe_volume(
     view: &ClusterView,
     volume: &Volume,
 ) -> VolumeReport {
-    let topology = view.topology();
+    let (topology, layout) = (view.topology(), volume.get_layout(profile));
     let active_transfers = list_active_transfers(profile, topology, volume);
     let describe_slot = |(index, slot): (SlotIndex, &Slot)| {
         let holder = topology.get_node(slot.node);
@@ -23,7 +23,8 @@ pub(super) fn describe_volume(
             site: holder
                 .map(|node| get_site_name(topology, node.site))
                 .unwrap_or_default(),
-            group: profile.group_layout().group_of(index.as_usize()),
+            group: layout.group_of(index.as_usize()),
+            cross_group: layout.cross_group_of(index.as_usize()),
             state: match slot.state {
                 _ if slot.is_available(topology) => SlotStatus::Active,
                 _ if active_transfers.contains(&index) => SlotStatus::Repairing,
@@ -41,6 +42,7 @@ pub(super) fn describe_volume(
     VolumeReport {
         id: volume.id.0,
         class: volume.id.get_class(),
+        layout: volume.layout,
         epoch: volume.epoch.0,
         committed_length: volume.committed_length,
         released: volume.released.iter().collect(),

@@ -70,10 +70,7 @@ fn describe_missing_voters(report: &StatusReport) -> Option<String> {
 }
 
 fn describe_refused_uploads(report: &StatusReport) -> Option<String> {
-    let (required_count, count) = (
-        report.profile.group_layout().slot_count(),
-        report.writable_node_count,
-    );
+    let (required_count, count) = (report.profile.min_slot_count(), report.writable_node_count);
     if !report.is_current {
         Some("Uploads are refused and repair has stopped until the metadata answers.".into())
     } else if !report.is_metadata_available() {

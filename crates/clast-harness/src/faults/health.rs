@@ -402,13 +402,15 @@ impl Testbed {
         let mut matrices = HashSet::new();
         for volume in &volumes {
             let matrix = volume.build_matrix(self.profile);
+            self.counts.add_observations(
+                &format!("volumes checked with the layout {}", volume.layout),
+                1,
+            );
             if matrices.insert(matrix.compute_hash()) {
-                check_matrix(self.profile, &matrix)
+                check_matrix(volume.get_layout(self.profile)?, &matrix)
                     .map_err(|error| describe_invalid_volume(volume, error))?;
             }
         }
-        self.counts
-            .add_observations("volumes checked", volumes.len());
         self.counts.add_observations(
             "slots recoded",
             repair.fresh_slot_count + repair.exact_slot_count,

@@ -6,10 +6,11 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use clast_codec::LayoutKind;
 use serde::Deserialize;
 
 use super::shim::DISK_COUNT;
-use super::storage::SLOT_HEADER_LENGTH;
+use super::storage::{SLOT_HEADER_LENGTH, read_layout};
 use super::testbed::Testbed;
 
 /// An entry of `losses.unreadable_ranges`.
@@ -23,6 +24,7 @@ struct UnreadableRange {
 pub(super) struct StoredFile {
     pub volume: u64,
     slot: usize,
+    layout: LayoutKind,
     /// Without the header.
     length: u64,
 }
@@ -36,6 +38,7 @@ impl Testbed {
             Some(StoredFile {
                 volume: fields.next()?.parse().ok()?,
                 slot: fields.next()?.parse().ok()?,
+                layout: read_layout(&entry.path())?,
                 length: (entry.metadata().ok()?.len()).saturating_sub(SLOT_HEADER_LENGTH as u64),
             })
         };
@@ -59,11 +62,16 @@ impl Testbed {
         let is_explained = |kind: &str, loss: &serde_json::Value| {
             kind == "unreadable_ranges"
                 && UnreadableRange::deserialize(loss).is_ok_and(|range| {
-                    let (slot_count, tolerance) = (
-                        self.profile.group_layout().slot_count(),
-                        self.profile.tolerance(),
-                    );
-                    is_ambiguous_tail(slot_count, tolerance, &files, &range)
+                    let file = files.iter().find(|file| file.volume == range.volume);
+                    file.and_then(|file| self.profile.get_layout(file.layout))
+                        .is_some_and(|layout| {
+                            is_ambiguous_tail(
+                                layout.slot_count(),
+                                layout.tolerance(),
+                                &files,
+                                &range,
+                            )
+                        })
                 })
         };
         (losses.iter()).all(|(kind, losses)| losses.iter().all(|loss| is_explained(kind, loss)))
@@ -108,6 +116,7 @@ mod tests {
             (2, 9, false),
         ] {
             let files = Vec::from_iter((0..file_count).map(|slot| StoredFile {
+                layout: LayoutKind::Groups,
                 volume: 1,
                 slot,
                 length: if slot < short_count { 512 } else { 1024 },

@@ -102,6 +102,7 @@ pub(super) struct Member {
 #[derive(Deserialize)]
 pub(super) struct Volume {
     pub id: u64,
+    pub layout: clast_codec::LayoutKind,
     pub epoch: u64,
     pub committed_length: u64,
     pub released: Vec<Range<u64>>,

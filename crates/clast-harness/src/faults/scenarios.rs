@@ -278,7 +278,7 @@ impl Testbed {
             .directory()
             .join(format!("data/foreign-{seed}"));
         let bundle_path = directory.with_extension("toml");
-        Authority::generate(self.profile, 2)?
+        Authority::generate(self.profile.group_layout(), 2)?
             .issue(Role::Node, name, "site-0")?
             .save(&bundle_path)?;
         let killed = self.kill_processes(slice::from_ref(name));

@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use bytes::Buf;
-use clast_codec::{DecodePlan, Matrix, Profile, certify, combine_rows, hash_chunk_bytes};
+use clast_codec::{
+    DecodePlan, Layout, LayoutKind, Matrix, Profile, certify, combine_rows, hash_chunk_bytes,
+};
 use crc_fast::CrcAlgorithm;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -28,6 +30,8 @@ const MAX_ENUMERATED_SLOT_COUNT: usize = 16;
 /// Volume epochs from this one on follow a recovery of the `cluster` group.
 const FIRST_RECOVERED_EPOCH: u64 = 1 << 40;
 const HEADER_WRITE_EPOCH_OFFSET: usize = 14;
+/// The header version is the field before the write epoch.
+const GRID_HEADER_VERSION: u16 = 3;
 
 /// A record of a recovered volume that more slots have zeroed than failures can explain.
 #[derive(Debug, thiserror::Error)]
@@ -154,11 +158,16 @@ impl Volume {
         self.has_full_rank(profile, (0..self.slots.len()).filter(is_intact))
     }
 
+    pub fn get_layout(&self, profile: Profile) -> anyhow::Result<Layout> {
+        (profile.get_layout(self.layout))
+            .with_context(|| format!("the profile has no layout {}", self.layout))
+    }
+
     /// Checks I3.
     pub fn check_placement(&self, profile: Profile) -> anyhow::Result<()> {
         let nodes: HashSet<_> = self.slots.iter().map(|slot| &slot.node).collect();
         ensure!(
-            nodes.len() == profile.group_layout().slot_count(),
+            nodes.len() == self.get_layout(profile)?.slot_count(),
             "its distinct holders are {nodes:?}"
         );
         for site in self.slots.iter().map(|slot| &slot.site) {
@@ -182,6 +191,10 @@ impl Volume {
         let read_file = |index| {
             let path = self.get_slot_path(cluster_directory, index);
             let mut bytes = std::fs::read(&path).with_context(|| path.display().to_string())?;
+            ensure!(
+                read_layout(&path) == Some(self.layout),
+                "the header of slot {index} names another layout"
+            );
             bytes.resize(SLOT_HEADER_LENGTH + self.committed_length as usize, 0);
             Ok(bytes)
         };
@@ -238,6 +251,18 @@ impl Volume {
     }
 }
 
+/// Returns the layout that the header of the slot file at `path` names, if the file exists.
+pub(super) fn read_layout(path: &Path) -> Option<LayoutKind> {
+    let mut header = [0; HEADER_WRITE_EPOCH_OFFSET];
+    let reading = File::open(path).ok()?.read_exact(&mut header);
+    let is_grid = reading.is_ok() && header.ends_with(&GRID_HEADER_VERSION.to_le_bytes());
+    Some(if is_grid {
+        LayoutKind::Grid
+    } else {
+        LayoutKind::Groups
+    })
+}
+
 /// Returns the write epoch and the length of the slot file at `path`, if it exists.
 fn read_progress(path: &Path) -> Option<(u32, u64)> {
     let (length, mut header) = (
@@ -250,27 +275,25 @@ fn read_progress(path: &Path) -> Option<(u32, u64)> {
 }
 
 /// Checks I1.
-pub(super) fn check_matrix(profile: Profile, matrix: &Matrix) -> anyhow::Result<()> {
-    let slot_count = profile.group_layout().slot_count();
-    for lost in 0..slot_count {
-        let group = profile
-            .group_layout()
-            .group_slots(profile.group_layout().group_of(lost));
-        let ranks = [
-            matrix.select_rows(group.clone()),
-            matrix.select_rows(group.filter(|&slot| slot != lost)),
-        ]
-        .map(|rows| rows.compute_rank());
-        ensure!(
-            ranks == [profile.min_group_size() - 1; 2],
-            "the group has ranks {ranks:?} with and without slot {lost}"
-        );
+pub(super) fn check_matrix(layout: Layout, matrix: &Matrix) -> anyhow::Result<()> {
+    let (profile, slot_count) = (layout.profile(), layout.slot_count());
+    for check in layout.iter_local_checks() {
+        for lost in check.iter() {
+            let ranks = [
+                matrix.select_rows(check.iter()),
+                matrix.select_rows(check.iter().filter(|&slot| slot != lost)),
+            ]
+            .map(|rows| rows.compute_rank());
+            ensure!(
+                ranks == [check.len() - 1; 2],
+                "the slots {check:?} have ranks {ranks:?} with and without slot {lost}"
+            );
+        }
     }
     if slot_count > MAX_ENUMERATED_SLOT_COUNT {
-        return Ok(certify(profile.group_layout(), matrix)?);
+        return Ok(certify(layout, matrix)?);
     }
-    for mask in
-        (0_u32..1 << slot_count).filter(|mask| mask.count_ones() as usize == profile.tolerance())
+    for mask in (0..1 << slot_count).filter(|&mask| layout.is_tolerated(clast_codec::SlotSet(mask)))
     {
         let rank = matrix
             .select_rows((0..slot_count).filter(|slot| mask >> slot & 1 == 0))

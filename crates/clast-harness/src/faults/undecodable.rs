@@ -38,7 +38,7 @@ impl Testbed {
         if rng.random() {
             self.check_loss_report(&target).await?;
         }
-        let mut slots = Vec::from_iter(0..self.profile.group_layout().slot_count());
+        let mut slots = Vec::from_iter(0..target.volume.slots.len());
         slots.shuffle(rng);
         for lost_slots in slots.chunks(self.profile.tolerance()).take(2) {
             let volume = self.fetch_volume(target.volume.id).await?;

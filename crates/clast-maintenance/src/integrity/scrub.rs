@@ -67,7 +67,7 @@ impl Scrubber {
             let scan_time =
                 Instant::now() + (self.get_interval() / 100).clamp(MIN_SCAN_DELAY, MAX_SCAN_DELAY);
             let audit_count = AUDITS_PER_DISK * count_disks_per_gateway(&view);
-            let mut volume_limit = (audit_count / self.cluster.profile.group_layout().slot_count())
+            let mut volume_limit = (audit_count / self.cluster.profile.min_slot_count())
                 .clamp(1, MAX_RUNNING_VOLUME_COUNT);
             let first_volume = due_volumes.front().and_then(|&id| view.get_volume(id));
             if let Some(Selection::Slot(_)) =

@@ -30,6 +30,7 @@ pub use self::settings::{SettingsReport, SettingsUpdate};
 pub struct MembershipCommands {
     pub cluster: Arc<ClusterHandle>,
     pub default_scrub_interval: Duration,
+    pub repair_mode: clast_planner::repair::RepairMode,
 }
 
 impl MembershipCommands {

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use clast_metadata::{ClusterSettings, MetadataError};
+use clast_codec::LayoutKind;
+use clast_metadata::{ClusterSettings, MetadataError, Rejection};
+use clast_planner::layout_fit::check_layout_fit;
+use clast_planner::repair::RepairMode;
 use serde::{Deserialize, Serialize};
 
 use super::MembershipCommands;
@@ -24,6 +27,9 @@ pub struct SettingsUpdate {
     pub retirement_delay_seconds: Option<u64>,
     /// The new depth of stripes.
     pub max_stripe_depth: Option<usize>,
+    /// The new layout of volumes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub layout: Option<LayoutKind>,
     /// Resumes or pauses the backfill.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub backfill: Option<bool>,
@@ -47,6 +53,9 @@ pub struct SettingsReport {
     pub retirement_delay_seconds: u64,
     /// The number of chunks that a new stripe interleaves.
     pub max_stripe_depth: usize,
+    /// The layout of new volumes, where the nodes allow it.
+    #[serde(default)]
+    pub layout: LayoutKind,
     /// Whether the backfill of manifest copies may run.
     #[serde(default)]
     pub backfill: bool,
@@ -66,6 +75,7 @@ impl SettingsUpdate {
             scrub_interval: scrub_interval.or(settings.scrub_interval),
             retirement_delay: retirement_delay.unwrap_or(settings.retirement_delay),
             max_stripe_depth: self.max_stripe_depth.or(settings.max_stripe_depth),
+            layout: self.layout.or(settings.layout),
             is_backfill_paused: !self.backfill.unwrap_or(!settings.is_backfill_paused),
             backfill_rate: self.backfill_rate.or(settings.backfill_rate),
             ..*settings
@@ -74,17 +84,39 @@ impl SettingsUpdate {
 }
 
 impl MembershipCommands {
+    /// Fails if this gateway would open no volume with a grid. The state machine checks the profile.
+    fn check_grid(&self) -> Result<(), MetadataError> {
+        let reject =
+            |reason| Rejection::InvalidArgument(format!("the layout cannot be grid: {reason}"));
+        if self.repair_mode == RepairMode::Fresh {
+            return Err(
+                reject("repair_mode is fresh, which needs the layout groups".to_owned()).into(),
+            );
+        }
+        if let Some(layout) = self.cluster.profile.get_layout(LayoutKind::Grid) {
+            check_layout_fit(layout, self.cluster.get_view().topology())
+                .map_err(|error| reject(error.to_string()))?;
+        }
+        Ok(())
+    }
+
     /// Applies `update` for the whole cluster, and reports the resulting settings.
     pub async fn update_settings(
         &self,
         update: SettingsUpdate,
     ) -> Result<SettingsReport, MetadataError> {
         let cluster = &self.cluster;
+        if update.layout == Some(LayoutKind::Grid) {
+            self.check_grid()?;
+        }
         let settings = cluster
             .metadata
             .update_settings(|settings| update.apply_to(settings))
             .await?;
         cluster.refresh_view().await?;
+        let layout = settings
+            .get_layout(cluster.bundle.parameters(), self.repair_mode)
+            .kind();
         Ok(SettingsReport {
             node_repair_rate: settings.node_repair_rate,
             site_repair_rate: settings.site_repair_rate,
@@ -92,7 +124,8 @@ impl MembershipCommands {
             scrub_interval_seconds: get_scrub_interval(cluster, self.default_scrub_interval)
                 .as_secs(),
             retirement_delay_seconds: settings.retirement_delay.as_secs(),
-            max_stripe_depth: settings.get_max_stripe_depth(),
+            max_stripe_depth: settings.get_max_stripe_depth(layout),
+            layout,
             backfill: !settings.is_backfill_paused,
             backfill_rate: settings.get_backfill_rate(),
         })

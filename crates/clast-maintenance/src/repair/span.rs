@@ -189,9 +189,14 @@ impl RepairSpan<'_> {
     ) -> Result<ChainReport, SpanFailure> {
         let (cluster, chain) = (&self.coordinator.cluster, &self.plan.chains[chain_index]);
         let to_failure = |error| self.build_failure(chain_index, error);
-        let run = ChainRun::begin_transfers(&cluster.rpc, plan, self.volume.committed_length)
-            .await
-            .map_err(to_failure)?;
+        let run = ChainRun::begin_transfers(
+            &cluster.rpc,
+            plan,
+            self.volume.committed_length,
+            self.volume.layout,
+        )
+        .await
+        .map_err(to_failure)?;
 
         let arrival_time = Instant::now();
         // A chain across sites occupies the disks and the memory of several chains within one.

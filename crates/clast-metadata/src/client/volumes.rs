@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use clast_codec::Matrix;
+use clast_codec::{LayoutKind, Matrix};
 use clast_planner::{
     GatewaySession, Generation, NodeId, RangeSet, SalvagedFile, SlotFileId, Volume, VolumeClass,
     VolumeEpoch, VolumeId, WriteEpoch,
@@ -38,6 +38,7 @@ impl<T: Transport> MetadataClient<T> {
         &self,
         session: GatewaySession,
         class: VolumeClass,
+        layout: LayoutKind,
         matrix: Arc<Matrix>,
         holders: Vec<NodeId>,
     ) -> Result<Volume> {
@@ -47,6 +48,7 @@ impl<T: Transport> MetadataClient<T> {
             matrix,
             holders,
             class,
+            layout,
         })
         .await
     }

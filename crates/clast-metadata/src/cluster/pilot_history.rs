@@ -18,7 +18,7 @@ use crate::error::Outcome;
 /// had slack since.
 pub(super) fn is_former_pilot(view: &ReadView, profile: Profile) -> Outcome<bool> {
     let are_too_few =
-        |site_count: usize| site_count * profile.tolerance() < profile.group_layout().slot_count();
+        |site_count: usize| site_count * profile.tolerance() < profile.min_slot_count();
     if !count_initial_sites(view)?.is_some_and(are_too_few) {
         return Ok(false);
     }

@@ -44,6 +44,16 @@ pub(super) fn check_placement(
     if may_exceed_limit {
         return Ok(());
     }
+    check_site_limit(view, holders, previous_holders, limit)
+}
+
+/// Checks that no site has more of `holders` than `limit`, or than it has of `previous_holders`.
+pub(super) fn check_site_limit(
+    view: &ReadView,
+    holders: &[NodeId],
+    previous_holders: &[NodeId],
+    limit: usize,
+) -> Outcome<()> {
     let previous_counts = count_slots_by_site(view, previous_holders)?;
     for (site, count) in count_slots_by_site(view, holders)? {
         if count > limit.max(previous_counts.get(&site).copied().unwrap_or(0)) {
@@ -76,8 +86,7 @@ pub(super) fn update_site_limit(
     if transaction.get_format_version() < FormatVersion::V17 {
         return Ok(());
     }
-    let is_pilot = get_site_slot_limit(profile, previous_counts)
-        == profile.group_layout().slot_count()
+    let is_pilot = get_site_slot_limit(profile, previous_counts) == profile.min_slot_count()
         && !VOLUME_HEADS.scan_page(transaction, (), (), 1)?.is_empty()
         && !RECOVERY_EPOCH.contains(transaction, ())?;
     let was_provisional = is_site_limit_provisional(transaction)?;
@@ -102,8 +111,7 @@ pub(super) fn initialize_site_limit(
         return Ok(());
     }
     let limit = get_site_slot_limit(profile, count_site_members(transaction)?);
-    let is_provisional =
-        limit < profile.group_layout().slot_count() && is_former_pilot(transaction, profile)?;
+    let is_provisional = limit < profile.min_slot_count() && is_former_pilot(transaction, profile)?;
     PROVISIONAL_SITE_LIMIT.put(transaction, (), &is_provisional)?;
     if is_provisional {
         record_change(transaction, Entity::ProvisionalSiteLimit)?;

@@ -27,7 +27,7 @@ use super::schema::{
 };
 use super::security::restore_rotation;
 use super::volume_store::{release_matrix, retain_matrix, store_volume};
-use super::volumes::{check_matrix_shape, issue_write_epoch, start_write_epoch};
+use super::volumes::{check_matrix_shape, find_layout, issue_write_epoch, start_write_epoch};
 use crate::error::{Outcome, ensure_argument};
 use crate::recovery::{RECOVERY_EPOCH, check_recovery_epoch};
 use crate::request::{Command, Query};
@@ -236,10 +236,11 @@ pub(super) fn complete_slots(
     profile: Profile,
     mut volume: Volume,
 ) -> Outcome<Volume> {
-    check_matrix_shape(&volume.matrix, profile)?;
+    let layout = find_layout(profile, volume.layout)?;
+    check_matrix_shape(&volume.matrix, layout)?;
     let slot_count = volume.slots.len();
     ensure_argument!(
-        slot_count == profile.group_layout().slot_count(),
+        slot_count == layout.slot_count(),
         "the volume has {slot_count} slots"
     );
     for index in 0..slot_count {
@@ -276,8 +277,8 @@ fn register_placeholder(
     volume: &Volume,
     index: usize,
 ) -> Outcome<NodeId> {
-    let group = profile.group_layout().group_of(index);
-    let neighbours = volume.slots[profile.group_layout().group_slots(group)].iter();
+    let layout = volume.get_layout(profile);
+    let neighbours = volume.slots[layout.group_slots(layout.group_of(index))].iter();
     let site = match neighbours.map(|slot| slot.node).find(|node| node.0 != 0) {
         Some(neighbour) => load_node(transaction, neighbour)?.site,
         None => {

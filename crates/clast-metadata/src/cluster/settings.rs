@@ -3,14 +3,16 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use clast_codec::Profile;
+use clast_codec::{Layout, LayoutKind, Profile};
+use clast_planner::repair::RepairMode;
 use clast_planner::stripe::MAX_NOMINAL_DEPTH;
 use clast_raft::{ReadView, Transaction};
-use clast_rpc::{FormatVersion, Identity};
+use clast_rpc::{ClusterParameters, FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{Entity, record_change};
 use super::schema::SETTINGS;
+use super::volumes::find_layout;
 use crate::Rejection;
 use crate::error::{Outcome, ensure_argument};
 use crate::request::{Command, Query};
@@ -21,7 +23,9 @@ const DURATION_RANGE: RangeInclusive<Duration> =
     Duration::from_secs(1)..=Duration::from_hours(3650 * 24);
 
 const STRIPE_DEPTH_RANGE: RangeInclusive<usize> = 1..=MAX_NOMINAL_DEPTH;
-const DEFAULT_MAX_STRIPE_DEPTH: usize = 8;
+/// Deeper stripes make the global recoveries of this layout too expensive.
+const DEFAULT_GROUPS_STRIPE_DEPTH: usize = 8;
+const DEFAULT_GRID_STRIPE_DEPTH: usize = 16;
 
 const BACKFILL_RATE_RANGE: RangeInclusive<u64> = 1..=1_000_000_000;
 const DEFAULT_BACKFILL_RATE: u64 = 5000;
@@ -49,6 +53,9 @@ pub struct ClusterSettings {
     /// `None` selects the default. See [`Self::get_backfill_rate`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub backfill_rate: Option<u64>,
+    /// `None` selects the layout that the cluster was created with. See [`Self::get_layout`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub layout: Option<LayoutKind>,
     /// Compare-and-swap token; increases with every change.
     pub revision: u64,
 }
@@ -64,15 +71,39 @@ impl Default for ClusterSettings {
             max_stripe_depth: None,
             is_backfill_paused: false,
             backfill_rate: None,
+            layout: None,
             revision: 0,
         }
     }
 }
 
 impl ClusterSettings {
+    /// Returns the layout of new volumes, where the nodes allow it.
+    ///
+    /// [`RepairMode::Fresh`] redraws every row, which would break the checks of cross groups.
+    pub fn get_layout(&self, parameters: &ClusterParameters, repair_mode: RepairMode) -> Layout {
+        let (profile, kind) = (
+            parameters.profile,
+            self.layout.unwrap_or(parameters.initial_layout),
+        );
+        (profile.get_layout(kind))
+            .filter(|_| repair_mode == RepairMode::Systematic)
+            .unwrap_or(profile.group_layout())
+    }
+
     /// Returns the depth of new interleaved stripes. The last of a body may be twice as deep.
-    pub fn get_max_stripe_depth(&self) -> usize {
-        self.max_stripe_depth.unwrap_or(DEFAULT_MAX_STRIPE_DEPTH)
+    pub fn get_max_stripe_depth(&self, layout: LayoutKind) -> usize {
+        self.max_stripe_depth.unwrap_or(match layout {
+            LayoutKind::Groups => DEFAULT_GROUPS_STRIPE_DEPTH,
+            LayoutKind::Grid => DEFAULT_GRID_STRIPE_DEPTH,
+        })
+    }
+
+    /// Returns the number of chunks below which a part of a multipart upload is staged.
+    ///
+    /// The grid's deeper default does not raise it, because that would save less than writing twice costs.
+    pub fn get_staging_depth(&self) -> usize {
+        self.get_max_stripe_depth(LayoutKind::Groups)
     }
 
     /// Returns the most keys per second that the backfill copies in the whole cluster.
@@ -106,6 +137,9 @@ impl Command for ReplaceSettings {
     type Response = ();
 
     fn get_required_format(&self) -> FormatVersion {
+        if self.settings.layout.is_some() {
+            return FormatVersion::GRID_LAYOUT;
+        }
         if self.settings.is_backfill_paused || self.settings.backfill_rate.is_some() {
             return FormatVersion::SHARED_COPIES;
         }
@@ -113,7 +147,7 @@ impl Command for ReplaceSettings {
             .map_or(FormatVersion::V1, |_| FormatVersion::INTERLEAVED_STRIPES)
     }
 
-    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+    fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<()> {
         let settings = self.settings;
         for (name, rate) in [
             ("node_repair_rate", settings.node_repair_rate),
@@ -134,7 +168,8 @@ impl Command for ReplaceSettings {
                 duration.unwrap_or_default()
             );
         }
-        let depth = settings.get_max_stripe_depth();
+        let layout = find_layout(profile, settings.layout.unwrap_or_default())?;
+        let depth = settings.get_max_stripe_depth(layout.kind());
         ensure_argument!(
             STRIPE_DEPTH_RANGE.contains(&depth),
             "max_stripe_depth is {depth}, outside {STRIPE_DEPTH_RANGE:?}"

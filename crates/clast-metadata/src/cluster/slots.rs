@@ -131,19 +131,17 @@ impl Command for AddSalvagedFile {
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<()> {
         let SalvagedFile { id, row, .. } = &self.file;
-        ensure_argument!(
-            id.slot.as_usize() < profile.group_layout().slot_count()
-                && row.len() == profile.symbol_count(),
-            "slot {} with {} coefficients does not fit the profile",
-            id.slot,
-            row.len()
-        );
+        let (id, coefficient_count) = (*id, row.len());
         modify_volume(transaction, id.volume, |volume| {
+            ensure_argument!(
+                id.slot.as_usize() < volume.slots.len()
+                    && coefficient_count == profile.symbol_count(),
+                "slot {} with {coefficient_count} coefficients does not fit the profile",
+                id.slot
+            );
             if !volume.salvaged_files.contains(&self.file) {
                 volume.salvaged_files.insert(0, self.file);
-                volume
-                    .salvaged_files
-                    .truncate(profile.group_layout().slot_count());
+                volume.salvaged_files.truncate(volume.slots.len());
             }
             Ok(())
         })?;

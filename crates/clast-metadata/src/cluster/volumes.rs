@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use clast_codec::{Matrix, Profile};
+use clast_codec::{Layout, LayoutKind, Matrix, Profile};
 use clast_planner::{
     GatewaySession, NodeId, RangeSet, Slot, Volume, VolumeClass, VolumeId, WriteEpoch,
 };
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::changes::{Entity, record_change};
 use super::gateways::check_lease;
 use super::nodes::is_in_service;
-use super::placement::{check_placement, check_recipients};
+use super::placement::{check_placement, check_recipients, check_site_limit};
 use super::schema::{
     STAGING_CREATIONS, Sequence, TEMPLATE_MATRIX, VOLUME_CREATIONS, VOLUME_HEADS, issue_generation,
 };
@@ -33,10 +33,15 @@ use crate::superseded::derive_generation_base;
 use crate::versioned::Versioned;
 use crate::{LengthAdvance, Rejection, UniqueId};
 
+pub(super) fn find_layout(profile: Profile, kind: LayoutKind) -> Outcome<Layout> {
+    let reason = || format!("only the default and the small profile have the layout {kind}");
+    Ok((profile.get_layout(kind)).ok_or_else(|| Rejection::InvalidArgument(reason()))?)
+}
+
 /// Certification (I1) takes too long for a state machine, so it is the proposing gateway's duty.
-pub(super) fn check_matrix_shape(matrix: &Matrix, profile: Profile) -> Outcome<()> {
+pub(super) fn check_matrix_shape(matrix: &Matrix, layout: Layout) -> Outcome<()> {
     let shape = (matrix.row_count(), matrix.column_count());
-    let expected = (profile.group_layout().slot_count(), profile.symbol_count());
+    let expected = (layout.slot_count(), layout.symbol_count());
     ensure_argument!(
         shape == expected,
         "the matrix has shape {shape:?}, expected {expected:?}"
@@ -69,7 +74,7 @@ impl Command for SetTemplateMatrix {
         if let Some(existing) = TEMPLATE_MATRIX.get(transaction, ())? {
             return Ok(existing);
         }
-        check_matrix_shape(&self.matrix, profile)?;
+        check_matrix_shape(&self.matrix, profile.group_layout())?;
         if transaction.get_format_version() >= FormatVersion::V2
             && Sequence::Generation.peek_number(transaction)? == 1
         {
@@ -90,13 +95,15 @@ pub(crate) struct CreateVolume {
     pub holders: Vec<NodeId>,
     #[serde(default, skip_serializing_if = "VolumeClass::is_archive")]
     pub class: VolumeClass,
+    #[serde(default, skip_serializing_if = "LayoutKind::is_groups")]
+    pub layout: LayoutKind,
 }
 
 impl Command for CreateVolume {
     type Response = Volume;
 
     fn get_required_format(&self) -> FormatVersion {
-        self.class.get_required_format()
+        (self.class.get_required_format()).max(self.layout.get_required_format())
     }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Volume> {
@@ -106,6 +113,7 @@ impl Command for CreateVolume {
             matrix,
             holders,
             class,
+            layout,
         } = self;
         if let Some(id) = VOLUME_CREATIONS.get(transaction, request)? {
             let volume = load_volume(transaction, id)?;
@@ -116,8 +124,9 @@ impl Command for CreateVolume {
             return resolve_matrix(transaction, volume);
         }
         check_lease(transaction, session)?;
-        check_matrix_shape(&matrix, profile)?;
-        let slot_count = profile.group_layout().slot_count();
+        let layout = find_layout(profile, layout)?;
+        check_matrix_shape(&matrix, layout)?;
+        let slot_count = layout.slot_count();
         ensure_argument!(
             holders.len() == slot_count,
             "{} holders given, expected {slot_count}",
@@ -125,6 +134,9 @@ impl Command for CreateVolume {
         );
         check_recipients(transaction, holders.iter().copied(), is_in_service)?;
         check_placement(transaction, profile, &holders, &[])?;
+        if layout.kind() == LayoutKind::Grid {
+            check_site_limit(transaction, &holders, &[], layout.tolerance())?;
+        }
 
         let id = VolumeId::new(class, Sequence::Volume.issue_number(transaction)?);
         let create_slot = |node| Ok(Slot::new(node, issue_generation(transaction)?));
@@ -133,7 +145,7 @@ impl Command for CreateVolume {
             .map(create_slot)
             .collect::<Outcome<_>>()?;
         let mut volume = Volume::new(id, retain_matrix(transaction, &matrix)?, slots);
-        volume.owner = Some(session);
+        (volume.owner, volume.layout) = (Some(session), layout.kind());
         store_volume(transaction, &volume, &BTreeSet::new())?;
         add_unsettled_epoch(transaction, &volume)?;
         VOLUME_CREATIONS.put(transaction, request, &id)?;

@@ -93,6 +93,7 @@ impl Fixture {
             .create_volume(
                 self.session,
                 VolumeClass::Archive,
+                Default::default(),
                 Arc::clone(&self.matrix),
                 holders,
             )

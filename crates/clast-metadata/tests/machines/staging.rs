@@ -15,7 +15,13 @@ const VOLUME: VolumeId = VolumeId(VolumeId::STAGING_BASE.0 + 1);
 pub async fn create_staging_volume(fixture: &Fixture) -> Result<Volume, MetadataError> {
     let (matrix, holders) = (Arc::clone(&fixture.matrix), HOLDERS.map(NodeId).into());
     (fixture.client)
-        .create_volume(fixture.session, VolumeClass::Staging, matrix, holders)
+        .create_volume(
+            fixture.session,
+            VolumeClass::Staging,
+            Default::default(),
+            matrix,
+            holders,
+        )
         .await
 }
 

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use clast_codec::LayoutKind;
 use clast_planner::WriteEpoch;
 use clast_protocol::{IoClass, IoReport, SlotError};
 use tokio::sync::oneshot;
@@ -84,9 +85,10 @@ impl SlotFile {
         write_epoch: WriteEpoch,
         length: u64,
         optional_tail_length: u64,
+        layout: LayoutKind,
     ) -> Result<(), SlotError> {
         self.run_operation(None, move |slot| {
-            slot.enable_appends(write_epoch, length, optional_tail_length)
+            slot.enable_appends(write_epoch, length, optional_tail_length, layout)
         })
         .await?;
         // Fails the queued appends of older write epochs.
@@ -99,11 +101,14 @@ impl SlotFile {
         write_epoch: WriteEpoch,
         length: u64,
         optional_tail_length: u64,
+        layout: LayoutKind,
     ) -> Result<(), SlotError> {
         let mut writer = self.lock_writer()?;
         writer.check_not_stale(write_epoch)?;
         match writer.mode {
-            WriteMode::Absent if length == 0 => self.create_file(&mut writer, write_epoch)?,
+            WriteMode::Absent if length == 0 => {
+                self.create_file(&mut writer, write_epoch, layout)?
+            }
             WriteMode::Absent => return Err(SlotError::NotFound),
             WriteMode::Appending if write_epoch == writer.write_epoch => {}
             // A repeat after a restart: the tail may be acknowledged, and it may be torn.

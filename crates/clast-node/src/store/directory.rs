@@ -252,7 +252,7 @@ mod tests {
     #[test]
     fn slot_files_may_not_take_the_last_free_space() {
         let path = tempfile::tempdir().unwrap();
-        let authority = Authority::generate(Profile::SMALL, 1).unwrap();
+        let authority = Authority::generate(Profile::SMALL.group_layout(), 1).unwrap();
         let bundle = authority.issue(Role::Node, "node", "site").unwrap();
         let directory =
             DataDirectory::open(path.path(), &bundle, DiskQueue::new(path.path())).unwrap();

@@ -15,7 +15,9 @@ const MAGIC: [u8; 8] = *b"CLASTSLT";
 /// An unfinished transfer of format 1 or 2 has the same header as a finished one.
 pub const FIRST_HEADER_VERSION: u16 = 1;
 /// The file was created in format 18 or later, so its write epoch shows whether its transfer has finished.
-pub const LATEST_HEADER_VERSION: u16 = 2;
+pub const GROUPS_HEADER_VERSION: u16 = 2;
+/// Like [`GROUPS_HEADER_VERSION`], in a volume with the grid layout.
+pub const GRID_HEADER_VERSION: u16 = 3;
 const CRC_END: usize = MAGIC.len() + 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -78,7 +80,7 @@ pub fn verify_header(
         return Err(HeaderError::Corrupt);
     }
     let version = fields.get_u16_le();
-    if !(FIRST_HEADER_VERSION..=LATEST_HEADER_VERSION).contains(&version) {
+    if !(FIRST_HEADER_VERSION..=GRID_HEADER_VERSION).contains(&version) {
         return Err(HeaderError::Version(version));
     }
     let write_epoch = WriteEpoch(fields.get_u32_le());

@@ -272,7 +272,7 @@ mod tests {
     #[tokio::test]
     async fn new_file_gets_a_directory_with_room_for_it_or_else_the_emptiest() {
         let root = tempfile::tempdir().unwrap();
-        let authority = Authority::generate(Profile::SMALL, 1).unwrap();
+        let authority = Authority::generate(Profile::SMALL.group_layout(), 1).unwrap();
         let bundle = authority.issue(Role::Node, "node", "site").unwrap();
         let paths = ["small", "large"].map(|name| root.path().join(name));
         let store = Store::new(&bundle, &paths).unwrap();

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64, Ordering};
 use std::time::Instant;
 
+use clast_codec::LayoutKind;
 use clast_planner::{SlotFileId, WriteEpoch};
 use clast_protocol::{IoClass, SlotError};
 use clast_rpc::{ClusterParameters, FormatVersion};
@@ -22,8 +23,8 @@ use super::condition::{Condition, FileState, PathState};
 use super::directory::DataDirectory;
 use super::disk::{self, DiskFile, FaultKind};
 use super::header::{
-    FIRST_HEADER_VERSION, HEADER_LENGTH, HeaderError, HeaderResult, LATEST_HEADER_VERSION,
-    SECTOR_LENGTH, encode_header, verify_header,
+    FIRST_HEADER_VERSION, GRID_HEADER_VERSION, GROUPS_HEADER_VERSION, HEADER_LENGTH, HeaderError,
+    HeaderResult, SECTOR_LENGTH, encode_header, verify_header,
 };
 use super::queue::{DiskQueue, SYNC_COST, compute_transfer_cost};
 use super::read::ReadErrors;
@@ -165,6 +166,14 @@ impl SlotFile {
         self.header_version.load(Ordering::Acquire) > FIRST_HEADER_VERSION
     }
 
+    /// Returns the layout that the header names.
+    pub fn get_layout(&self) -> LayoutKind {
+        match self.header_version.load(Ordering::Acquire) {
+            GRID_HEADER_VERSION => LayoutKind::Grid,
+            _ => LayoutKind::Groups,
+        }
+    }
+
     /// Returns the header's write epoch.
     pub fn get_write_epoch(&self) -> WriteEpoch {
         WriteEpoch(self.write_epoch.load(Ordering::Acquire))
@@ -261,14 +270,18 @@ impl SlotFile {
         &self,
         writer: &mut Writer,
         write_epoch: WriteEpoch,
+        layout: LayoutKind,
     ) -> Result<(), SlotError> {
         if self.directory.detect_unmount() {
             return Err(SlotError::DiskStalled);
         }
-        // Older programs refuse the directory by then, and no gateway of format 1 or 2 can connect.
-        if self.directory.get_format_version() >= FormatVersion::V18 {
-            (self.header_version).store(LATEST_HEADER_VERSION, Ordering::Release);
-        }
+        let version = match layout {
+            LayoutKind::Grid => GRID_HEADER_VERSION,
+            // Older programs refuse the directory by then, and no gateway of format 1 or 2 can connect.
+            _ if self.directory.get_format_version() >= FormatVersion::V18 => GROUPS_HEADER_VERSION,
+            LayoutKind::Groups => FIRST_HEADER_VERSION,
+        };
+        self.header_version.store(version, Ordering::Release);
         let mut header = self.build_header(write_epoch).to_vec();
         header.resize(HEADER_LENGTH as usize, 0);
         self.queue().charge_operation(2 * SYNC_COST);

@@ -61,7 +61,7 @@ impl SlotFile {
         let mut writer = self.lock_writer()?;
         match &writer.mode {
             WriteMode::Absent => {
-                self.create_file(&mut writer, get_header_epoch(&request, 0))?;
+                self.create_file(&mut writer, get_header_epoch(&request, 0), request.layout)?;
             }
             WriteMode::Staging(previous) if previous.id < request.transfer => {}
             _ => return Err(SlotError::NotOpen),

@@ -117,8 +117,13 @@ impl TestChain {
     pub async fn run_plan(&self) -> Result<ChainReport, ChainError> {
         let keys = self.network.gateway.gateway_keys().unwrap();
         let committed_length = self.volume.get_span().range.end;
-        let run =
-            ChainRun::begin_transfers(&self.network.client, &self.plan, committed_length).await?;
+        let run = ChainRun::begin_transfers(
+            &self.network.client,
+            &self.plan,
+            committed_length,
+            Default::default(),
+        )
+        .await?;
         let report = run.stream_records(keys, std::time::Duration::ZERO).await?;
         run.finish_transfers(report.end).await?;
         Ok(report)

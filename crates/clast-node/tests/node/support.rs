@@ -139,7 +139,7 @@ impl TestNetwork {
     }
 
     pub fn with_profile(parent_directory: &Path, profile: Profile) -> Self {
-        let authority = Authority::generate(profile, 1).unwrap();
+        let authority = Authority::generate(profile.group_layout(), 1).unwrap();
         let gateway = authority.issue(Role::Gateway, "gateway", "site").unwrap();
         Self {
             client: create_client(&gateway),
@@ -267,6 +267,7 @@ impl TestNode {
     ) -> Result<(), SlotError> {
         let write_epoch = WriteEpoch(write_epoch);
         self.call(OpenSlot {
+            layout: Default::default(),
             history: None,
             slot_file,
             write_epoch,

@@ -86,6 +86,7 @@ async fn a_newcomer_accepts_data_only_from_the_sender_of_an_open_transfer() {
     let slot_file = target.slot_file;
     let begin_transfer = |transfer| {
         newcomer.call(BeginTransfer {
+            layout: Default::default(),
             slot_file,
             transfer,
             sender: Some("helper-1".to_owned()),

@@ -134,7 +134,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_first_voter_needs_no_confirmation_while_its_learner_awaits_a_snapshot() {
-        let authority = Authority::generate(clast_codec::Profile::SMALL, 1).unwrap();
+        let authority = Authority::generate(clast_codec::Profile::SMALL.group_layout(), 1).unwrap();
         let issue_bundle = |role, name| authority.issue(role, name, "site-0").unwrap();
         let (gateway, group) = (issue_bundle(Role::Gateway, "gateway"), GroupId::Cluster);
         let first_voter =

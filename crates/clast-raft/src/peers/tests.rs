@@ -64,7 +64,7 @@ pub(crate) async fn start_claimed_leader(bundle: &Bundle, claim: ReplicaReport) 
 
 #[tokio::test]
 async fn a_non_voter_can_neither_send_raft_messages_nor_pose_as_a_leader() {
-    let authority = Authority::generate(clast_codec::Profile::SMALL, 1).unwrap();
+    let authority = Authority::generate(clast_codec::Profile::SMALL.group_layout(), 1).unwrap();
     let issue_bundle = |may_vote: bool| {
         let options = IssueOptions {
             no_vote: !may_vote,

@@ -15,7 +15,7 @@ use machine::KeyValueMachine;
 #[tokio::test]
 async fn voter_in_a_crash_loop_keeps_its_committed_id() {
     const NAME: &str = "node-0";
-    let authority = Authority::generate(clast_codec::Profile::SMALL, 1).unwrap();
+    let authority = Authority::generate(clast_codec::Profile::SMALL.group_layout(), 1).unwrap();
     let bundle = authority
         .issue_with_options(Role::Node, NAME, "site-0", Default::default())
         .unwrap();

@@ -89,7 +89,7 @@ impl Cluster {
             .with_env_filter(filter)
             .with_test_writer()
             .try_init();
-        let authority = Authority::generate(clast_codec::Profile::SMALL, 1).unwrap();
+        let authority = Authority::generate(clast_codec::Profile::SMALL.group_layout(), 1).unwrap();
         let create_node = |index| Node {
             bundle: authority
                 .issue(

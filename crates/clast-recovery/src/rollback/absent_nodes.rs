@@ -44,8 +44,7 @@ pub(super) fn assess_absent_nodes<'a>(
     let witness_count = survey.count_nodes_with_unissued_numbers(view);
     let mut result = AbsentNodes {
         may_complete_proof: witness_count > 0 && nodes.len() + witness_count > profile.tolerance(),
-        may_hold_unknown_volume: nodes.len() + profile.tolerance()
-            >= profile.group_layout().slot_count(),
+        may_hold_unknown_volume: nodes.len() + profile.tolerance() >= profile.min_slot_count(),
         undecodable_volumes: Vec::new(),
         nodes,
     };

@@ -78,10 +78,7 @@ impl HistoryChecker {
             // Requests wait for the first round, which needs all but `tolerance` nodes.
             let required_count = match std::mem::take(&mut is_first_round) {
                 true => {
-                    view.topology()
-                        .nodes()
-                        .len()
-                        .max(profile.group_layout().slot_count())
+                    view.topology().nodes().len().max(profile.min_slot_count())
                         - profile.tolerance()
                 }
                 false => new_nodes.len(),
@@ -110,7 +107,7 @@ impl HistoryChecker {
             let is_complete = are_shards_checked
                 && !has_failed
                 && (&listed_nodes | &last_survey.incomplete_nodes).len() + profile.tolerance()
-                    >= nodes.len().max(profile.group_layout().slot_count());
+                    >= nodes.len().max(profile.min_slot_count());
             let mut delay = POLL_INTERVAL;
             if is_complete || Instant::now() >= deadline {
                 delay = MIN_CHECK_INTERVAL;

@@ -127,11 +127,8 @@ impl Tail<'_> {
         {
             return Ok(Vec::new());
         }
-        self.commit_records(
-            cluster,
-            profile.group_layout().slot_count() - self.count_later_files(),
-        )
-        .await
+        self.commit_records(cluster, volume.slots.len() - self.count_later_files())
+            .await
     }
 
     /// Commits the tail as unreferenced, up to the last decodable record that `file_count` files cover.
@@ -143,14 +140,14 @@ impl Tail<'_> {
         cluster: &ClusterHandle,
         file_count: usize,
     ) -> Result<Vec<NodeId>, MetadataError> {
-        let (profile, volume) = (cluster.profile, self.volume);
+        let volume = self.volume;
         let range = self.get_common_range(file_count);
         let mut audits = Vec::new();
         for (node, header) in &self.files {
             let subject = AuditSubject::for_slot(volume, header.slot_file.slot, node);
             audits.push(find_proven_ranges(cluster, subject, range.clone()));
         }
-        let mut proven = vec![RangeSet::default(); profile.group_layout().slot_count()];
+        let mut proven = vec![RangeSet::default(); volume.slots.len()];
         let mut silent_holders = Vec::new();
         for (result, (node, header)) in join_all(audits).await.into_iter().zip(&self.files) {
             match result {

@@ -9,7 +9,7 @@ mod revocation;
 
 use std::{io, path::PathBuf};
 
-use clast_codec::Profile;
+use clast_codec::{LayoutKind, Profile};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::keys::TicketVerificationKey;
@@ -32,6 +32,9 @@ pub struct ClusterParameters {
     pub cluster_id: ClusterId,
     /// The shape of the code.
     pub profile: Profile,
+    /// The layout of new volumes, unless the cluster's settings name another.
+    #[serde(default, skip_serializing_if = "LayoutKind::is_groups")]
+    pub initial_layout: LayoutKind,
     /// The number of Raft groups over which manifests are hashed.
     pub catalog_shard_count: u32,
 }

@@ -59,7 +59,7 @@ async fn handle_request(request: Request, payload: Bytes) -> Result<Payload, Str
 }
 
 pub fn generate_authority() -> Authority {
-    Authority::generate(Profile::SMALL, 2).unwrap()
+    Authority::generate(Profile::SMALL.group_layout(), 2).unwrap()
 }
 
 pub async fn bind_listener() -> (TcpListener, SocketAddr) {

@@ -88,7 +88,7 @@ impl<'a, H: Holders> Attempt<'a, H> {
         budget: &'a RecoveryBudget,
         metrics: &'a ReadMetrics,
     ) -> Self {
-        let slot_count = window.profile.group_layout().slot_count();
+        let slot_count = holders.get_layout().slot_count();
         Self {
             holders,
             window,
@@ -313,9 +313,9 @@ impl<'a, H: Holders> Attempt<'a, H> {
             }
         }
         let symbols = Vec::from_iter(iter_indices(self.fragments.get_missing_symbols()));
-        let (profile, matrix) = (self.window.profile, self.holders.get_matrix());
+        let (layout, matrix) = (self.holders.get_layout(), self.holders.get_matrix());
         let estimate_costs = || self.holders.estimate_costs();
-        let plan = plan_read(profile, matrix, &self.statuses, &symbols, estimate_costs)
+        let plan = plan_read(layout, matrix, &self.statuses, &symbols, estimate_costs)
             .ok_or_else(|| self.build_rank_error())?;
         for (_, inputs) in plan.decode_plan.iter().flat_map(|plan| plan.iter_inputs()) {
             self.min_input_count = self.min_input_count.min(inputs.count());

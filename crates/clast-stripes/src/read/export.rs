@@ -29,7 +29,15 @@ pub enum ExportError {
     /// The volume table could not be read.
     #[error(transparent)]
     Metadata(#[from] MetadataError),
-    /// The slot does not exist or is not active on a readable node.
+    /// The chunk's volume has too few slots.
+    #[error("slot is {slot}, but the volume has {count} slots")]
+    NoSuchSlot {
+        /// The requested slot.
+        slot: SlotIndex,
+        /// The number of slots.
+        count: usize,
+    },
+    /// The slot is not active on a readable node.
     #[error("the slot is not active on a live node")]
     Unavailable,
     /// The holder returned no bytes.
@@ -58,7 +66,10 @@ impl Reader {
         let volume = view
             .get_volume(address.volume)
             .ok_or(ExportError::Unavailable)?;
-        let holder = (volume.slots.get(slot.as_usize()))
+        let count = volume.slots.len();
+        let entry =
+            (volume.slots.get(slot.as_usize())).ok_or(ExportError::NoSuchSlot { slot, count })?;
+        let holder = Some(entry)
             .filter(|slot| slot.is_available(view.topology()))
             .and_then(|slot| view.topology().get_node(slot.node))
             .ok_or(ExportError::Unavailable)?;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clast_codec::Matrix;
+use clast_codec::{Layout, Matrix};
 use clast_planner::SiteId;
 use clast_planner::read::SlotStatus;
 use clast_planner::recoded_read::SiteSums;
@@ -35,6 +35,7 @@ pub(super) enum Lateness {
 
 /// The holders of one window. `chunks` and `chunk` are indices in that window.
 pub(super) trait Holders: Combiners + Sync {
+    fn get_layout(&self) -> Layout;
     fn get_matrix(&self) -> &Matrix;
     /// Returns the status of `slot` before any request.
     fn assess_slot(&self, slot: usize) -> SlotStatus;

@@ -74,10 +74,10 @@ impl<'a, H: Holders> SumSet<'a, H> {
         let chunks = symbols.fold(0, |set, &symbol| {
             set | fragments.find_chunks_without(symbol)
         });
-        let (profile, matrix) = (self.window.profile, self.holders.get_matrix());
+        let (layout, matrix) = (self.holders.get_layout(), self.holders.get_matrix());
         let unsummed_slots = Vec::from_iter(iter_indices(self.unsummed_slots));
         let rows = self.list_rows(chunks);
-        reuse_sums(plan, profile, matrix, statuses, &rows, &unsummed_slots);
+        reuse_sums(plan, layout, matrix, statuses, &rows, &unsummed_slots);
 
         let get_site = |slot: usize| {
             // A direct run crosses the link anyway, so this gateway adds its term.

@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
-use clast_codec::Matrix;
+use clast_codec::{Layout, Matrix};
 use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Topology, Volume, read::SlotStatus};
 use clast_protocol::record::Record;
 use clast_protocol::{IoClass, Read, SlotError};
@@ -129,6 +129,10 @@ impl RecordSource<'_> {
 }
 
 impl Holders for RecordSource<'_> {
+    fn get_layout(&self) -> Layout {
+        self.volume.get_layout(self.window.profile)
+    }
+
     fn get_matrix(&self) -> &Matrix {
         &self.volume.matrix
     }

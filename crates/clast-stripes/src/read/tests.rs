@@ -5,7 +5,7 @@ mod volume;
 
 use std::{sync::LazyLock, time::Duration};
 
-use clast_codec::{Matrix, Profile, draw_certified_matrix};
+use clast_codec::{Layout, Matrix, Profile, draw_certified_matrix};
 use futures::future::join_all;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -21,27 +21,39 @@ const BLOCK_LENGTH: usize = 128;
 const RUN_LENGTH: usize = 8 * BLOCK_LENGTH;
 const CHUNK_SIZE: usize = 32 * BLOCK_LENGTH;
 
-/// The default code with small chunks.
-static CODE: LazyLock<(Profile, Matrix)> = LazyLock::new(|| {
-    let profile = Profile::new(32, 6, 8, 10, CHUNK_SIZE).unwrap();
-    (
-        profile,
-        draw_certified_matrix(profile.group_layout(), &mut ChaCha8Rng::seed_from_u64(1)),
-    )
+/// Each layout of the default code with small chunks. The first has no grid.
+static CODES: LazyLock<Vec<(Layout, Matrix)>> = LazyLock::new(|| {
+    let layouts = Profile::new(32, 6, 8, 10, CHUNK_SIZE)
+        .unwrap()
+        .iter_layouts();
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    layouts
+        .map(|layout| (layout, draw_certified_matrix(layout, rng)))
+        .collect()
 });
 
-fn store_random_file(rng: &mut impl Rng, size: usize, depth: usize) -> (MockVolume, Vec<u8>) {
+fn store_random_file(
+    (layout, matrix): &(Layout, Matrix),
+    rng: &mut impl Rng,
+    size: usize,
+    depth: usize,
+) -> (MockVolume, Vec<u8>) {
     let mut content = vec![0; size];
     rng.fill(&mut content[..]);
     (
-        MockVolume::store_file(CODE.0, CODE.1.clone(), &content, depth),
+        MockVolume::store_file(*layout, matrix.clone(), &content, depth),
         content,
     )
 }
 
 /// Returns one stripe of depth 8, and the offset of the run that slot 0 holds.
 fn store_stripe(faults: &[(usize, Fault)]) -> (MockVolume, usize) {
-    let (mut volume, _) = store_random_file(&mut ChaCha8Rng::seed_from_u64(2), 8 * CHUNK_SIZE, 8);
+    let (mut volume, _) = store_random_file(
+        &CODES[0],
+        &mut ChaCha8Rng::seed_from_u64(2),
+        8 * CHUNK_SIZE,
+        8,
+    );
     volume.faults.extend(faults.iter().copied());
     let rotation = volume.stripes.iter().next().unwrap().geometry().rotation();
     (volume, (32 - rotation) % 32 * RUN_LENGTH)
@@ -49,17 +61,21 @@ fn store_stripe(faults: &[(usize, Fault)]) -> (MockVolume, usize) {
 
 #[tokio::test(start_paused = true)]
 async fn any_size_depth_and_range_survives_any_ten_losses() {
-    for seed in 0..200 {
+    for (code, seed) in CODES
+        .iter()
+        .flat_map(|code| (0..200).map(move |seed| (code, seed)))
+    {
+        let slot_count = code.0.slot_count();
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let depth = *[1, 2, 3, 5, 8, 8, 16, 32].choose(&mut rng).unwrap();
         let size = rng.random_range(1..=3 * depth * CHUNK_SIZE);
-        let (mut volume, content) = store_random_file(&mut rng, size, depth);
+        let (mut volume, content) = store_random_file(code, &mut rng, size, depth);
         volume.has_sites = seed >= 100;
         let chunks = Vec::from_iter(volume.stripes.iter_chunks());
         for max_length in [1, BLOCK_LENGTH, CHUNK_SIZE, size] {
             volume.max_segment_length = rng.random_range(1..4 * depth * CHUNK_SIZE);
             volume.faults.clear();
-            for slot in rand::seq::index::sample(&mut rng, 48, 10) {
+            for slot in rand::seq::index::sample(&mut rng, slot_count, 10) {
                 let offset = chunks.choose(&mut rng).unwrap().address.offset;
                 let faults = [
                     Fault::Down,
@@ -77,7 +93,7 @@ async fn any_size_depth_and_range_survives_any_ten_losses() {
                 for fault in [Fault::ForgedSums, Fault::WithheldSums, Fault::RefusedSums] {
                     volume
                         .faults
-                        .entry(rng.random_range(0..48))
+                        .entry(rng.random_range(0..slot_count))
                         .or_insert(fault);
                 }
             }
@@ -86,7 +102,7 @@ async fn any_size_depth_and_range_survives_any_ten_losses() {
             let actual = volume.read_range(start..start + length).await;
             assert!(
                 actual.as_deref() == Ok(&content[start..][..length]),
-                "seed {seed}, length {length}: {:?}",
+                "{slot_count} slots, seed {seed}, length {length}: {:?}",
                 actual.err()
             );
             for (slot, offset) in volume.damage_reports.lock().drain(..) {

@@ -113,7 +113,7 @@ impl Appender {
         let (write_epoch, length) = (volume.current_write_epoch(), volume.committed_length);
         let mut appender = Self {
             peers: peers.collect::<Result<_, _>>()?,
-            encoder: Encoder::new(cluster.profile.group_layout(), &volume.matrix),
+            encoder: Encoder::new(volume.get_layout(cluster.profile), &volume.matrix),
             cluster,
             peer_health,
             volume,
@@ -128,6 +128,7 @@ impl Appender {
             length,
             optional_tail_length: volume
                 .get_optional_tail_length(&volume.slots[slot_file.slot.as_usize()]),
+            layout: volume.layout,
             history: appender.cluster.get_history(),
         };
         let payloads = vec![Payload::empty(); appender.peers.len()];

@@ -91,7 +91,7 @@ impl MemoryBudget {
     fn get_cost(&self, stripe_length: usize) -> usize {
         let geometry = StripeGeometry::new(self.profile, stripe_length as u64, 0);
         let chunk_length = StripeLayout::new(self.profile, geometry).chunk_length();
-        let record_count = geometry.depth() * self.profile.group_layout().slot_count();
+        let record_count = geometry.depth() * self.profile.get_max_slot_count();
         (get_record_length(&self.profile, chunk_length) * record_count).min(self.budget_bytes)
     }
 }

@@ -33,6 +33,7 @@ use std::time::Duration;
 
 use clast_metadata::Stripe;
 use clast_planner::VolumeClass;
+use clast_planner::repair::RepairMode;
 use clast_protocol::IoClass;
 use clast_protocol::record::{ChunkKind, get_record_length};
 use clast_rpc::{FormatVersion, MAX_PAYLOAD_LENGTH};
@@ -88,12 +89,16 @@ pub struct WriteConfig {
     pub spool_size: Option<u64>,
     /// The most volumes that are filled at once.
     pub max_active_volumes: usize,
+    /// The file bytes at which a volume is full.
+    pub volume_size: u64,
+    /// Determines the layouts that new volumes can have.
+    pub repair_mode: RepairMode,
 }
 
 /// Stores stripes in this gateway's open volumes.
 pub struct Writer {
     cluster: Arc<ClusterHandle>,
-    volume_size: u64,
+    config: WriteConfig,
     /// The stored chunks that their requests have given up.
     pub abandoned_chunks: AbandonedChunks,
     memory: MemoryBudget,
@@ -116,7 +121,7 @@ impl Writer {
         registry: &mut Registry,
     ) -> Arc<Self> {
         let memory = MemoryBudget::new(cluster.profile, config.write_memory);
-        let (volume_size, abandoned_chunks) = (opener.volume_size, AbandonedChunks::default());
+        let abandoned_chunks = AbandonedChunks::default();
         let [archive_pool, staging_pool] = VolumePool::start_pools(
             &cluster,
             config.max_active_volumes,
@@ -128,7 +133,7 @@ impl Writer {
 
         Arc::new(Self {
             cluster,
-            volume_size,
+            config: config.clone(),
             abandoned_chunks,
             memory,
             md5_scheduler: Md5Scheduler::new(),
@@ -172,22 +177,25 @@ impl Writer {
             return 1;
         }
         let max_chunk_count = (self.memory.get_chunk_capacity())
-            .min((self.volume_size / chunk_size as u64) as usize)
+            .min((self.config.volume_size / chunk_size as u64) as usize)
             .min(MAX_PAYLOAD_LENGTH / 2 / get_record_length(&cluster.profile, chunk_size));
-        let setting = cluster.get_view().settings().get_max_stripe_depth();
+        let settings = *cluster.get_view().settings();
+        let layout = settings.get_layout(cluster.bundle.parameters(), self.config.repair_mode);
+        let setting = settings.get_max_stripe_depth(layout.kind());
         setting.min(1 << (max_chunk_count / 2).max(1).ilog2())
     }
 
-    /// Returns the class of the volumes for `size` bytes. A part shorter than a full stripe is staged.
+    /// Returns the class of the volumes for `size` bytes. A short part is staged.
     fn select_volume_class(
         &self,
         target: ContentTarget,
         size: u64,
         max_depth: usize,
     ) -> VolumeClass {
+        let staging_depth = max_depth.min(self.cluster.get_view().settings().get_staging_depth());
         if matches!(target, ContentTarget::Part(_))
             && max_depth > 1
-            && size < (max_depth * self.cluster.profile.chunk_size()) as u64
+            && size < (staging_depth * self.cluster.profile.chunk_size()) as u64
             && self.cluster.rpc.get_active_format() >= FormatVersion::STAGING_VOLUMES
         {
             VolumeClass::Staging

@@ -9,13 +9,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use clast_codec::{Matrix, TagKey};
+use clast_codec::{Layout, LayoutKind, Matrix, TagKey, draw_certified_matrix};
 use clast_common::retry::sleep_with_jitter;
 use clast_metadata::{ClusterView, MetadataError, Rejection};
 use clast_planner::capacity::accepts_data;
+use clast_planner::layout_fit::check_layout_fit;
 use clast_planner::placement::{PlacementError, has_one_site_per_group, place_spread_volume};
+use clast_planner::repair::RepairMode;
 use clast_planner::spread::UnitRowPreference;
 use clast_planner::{Node, NodeId, SiteId, Volume, VolumeClass, VolumeEpoch, VolumeId, WriteEpoch};
+use clast_rpc::FormatVersion;
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::failure_times::FailureTimes;
@@ -24,6 +27,7 @@ use clast_runtime::peers::PeerHealth;
 use clast_runtime::worker::TaskGroup;
 use parking_lot::Mutex;
 
+use super::WriteConfig;
 use super::appender::{Appender, HolderError};
 use super::full_volumes::FullVolumes;
 use super::probe::{find_silent_sites, probe_nodes};
@@ -75,7 +79,14 @@ pub(super) enum OpenError {
 /// A volume to reopen or create.
 struct Candidate {
     existing: Option<(VolumeId, VolumeEpoch)>,
+    layout: LayoutKind,
     holders: Vec<NodeId>,
+}
+
+/// A layout, and the certified matrix of its new volumes.
+struct Template {
+    layout: Layout,
+    matrix: Arc<Matrix>,
 }
 
 /// The growth of the cluster before this gateway's first volume.
@@ -104,6 +115,7 @@ pub trait HolderCheck: Send + Sync {
 pub struct Opener {
     cluster: Arc<ClusterHandle>,
     pub(super) volume_size: u64,
+    repair_mode: RepairMode,
     peer_health: PeerHealth,
     certifier: Arc<Certifier>,
     pub(super) history: HistoryGuard,
@@ -124,10 +136,10 @@ pub struct Opener {
 }
 
 impl Opener {
-    /// Creates an opener of volumes that are full at `volume_size` file bytes.
+    /// Creates an opener of the volumes that `config` describes.
     pub fn new(
         cluster: Arc<ClusterHandle>,
-        volume_size: u64,
+        config: &WriteConfig,
         peer_health: PeerHealth,
         certifier: Arc<Certifier>,
         history: HistoryGuard,
@@ -136,7 +148,8 @@ impl Opener {
     ) -> Self {
         Self {
             cluster,
-            volume_size,
+            volume_size: config.volume_size,
+            repair_mode: config.repair_mode,
             peer_health,
             certifier,
             history,
@@ -256,7 +269,7 @@ impl Opener {
     async fn acquire_volume(&self, request: &OpenRequest) -> Result<Volume, OpenError> {
         let metadata = &self.cluster.metadata;
         self.history.confirm_history().await?;
-        let matrix = self.get_template_matrix().await?;
+        let templates = self.list_templates().await?;
         (self.unchecked_volumes.lock()).retain(|_, time| time.elapsed() < SUSPICION_PERIOD);
         // No suspicion expires within the loop, which could otherwise probe the same nodes forever.
         self.suspects.remove_expired_failures(SUSPICION_PERIOD);
@@ -264,12 +277,13 @@ impl Opener {
         let mut silent_sites = BTreeSet::new();
         loop {
             let view = self.cluster.get_view();
-            let mut candidate = self.choose_candidate(request, &view, &matrix, &silent_sites);
+            let mut candidate = self.choose_candidate(request, &view, &templates, &silent_sites);
             if candidate.is_err() && !silent_sites.is_empty() {
-                candidate = self.choose_candidate(request, &view, &matrix, &BTreeSet::new());
+                candidate = self.choose_candidate(request, &view, &templates, &BTreeSet::new());
             }
             let Candidate {
                 existing,
+                layout,
                 mut holders,
             } = candidate?;
             let reopened = existing.map(|(id, _)| id);
@@ -302,11 +316,15 @@ impl Opener {
             }
             let session = self.cluster.session;
             let Some((id, epoch)) = existing else {
-                if self.can_defer_creation(request, &view) {
+                if self.can_defer_creation(request, &view, layout) {
                     return Err(OpenError::Deferred);
                 }
+                let template = templates
+                    .iter()
+                    .find(|template| template.layout.kind() == layout);
+                let matrix = Arc::clone(&template.expect("a candidate has a template").matrix);
                 let volume = metadata
-                    .create_volume(session, request.class, matrix, holders)
+                    .create_volume(session, request.class, layout, matrix, holders)
                     .await?;
                 if request.class.is_archive() {
                     self.holder_check.record_creation(volume.id).await;
@@ -323,7 +341,24 @@ impl Opener {
         }
     }
 
-    /// Returns the certified matrix that new volumes share, and draws it in a new cluster.
+    /// Returns the layouts that new volumes may have, in the order of preference.
+    async fn list_templates(&self) -> Result<Vec<Template>, MetadataError> {
+        let mut templates = vec![Template {
+            layout: self.cluster.profile.group_layout(),
+            matrix: self.get_template_matrix().await?,
+        }];
+        let (view, parameters) = (self.cluster.get_view(), self.cluster.bundle.parameters());
+        let layout = view.settings().get_layout(parameters, self.repair_mode);
+        if layout.kind() == LayoutKind::Grid
+            && self.cluster.rpc.get_active_format() >= FormatVersion::GRID_LAYOUT
+        {
+            let matrix = Arc::new(draw_certified_matrix(layout, &mut rand::rng()));
+            templates.insert(0, Template { layout, matrix });
+        }
+        Ok(templates)
+    }
+
+    /// Returns the certified matrix that new volumes without a grid share, and draws it in a new cluster.
     async fn get_template_matrix(&self) -> Result<Arc<Matrix>, MetadataError> {
         if let Some(matrix) = self.cluster.get_view().template_matrix() {
             return Ok(Arc::clone(matrix));
@@ -339,11 +374,34 @@ impl Opener {
         move |node| accepts_data(node) && !suspects.contains(&node.id)
     }
 
+    /// Chooses a volume with the first of `templates` that the nodes allow.
     fn choose_candidate(
         &self,
         request: &OpenRequest,
         view: &ClusterView,
-        matrix: &Matrix,
+        templates: &[Template],
+        excluded_sites: &BTreeSet<SiteId>,
+    ) -> Result<Candidate, OpenError> {
+        let (last, preferred) = templates.split_last().expect("there is a template");
+        for template in preferred {
+            if check_layout_fit(template.layout, view.topology()).is_ok() {
+                match self.choose_volume(request, view, template, excluded_sites) {
+                    Err(OpenError::Placement(_)) => {}
+                    result => return result,
+                }
+            } else if view.volumes().next().is_none() && self.is_cluster_starting(view) {
+                // The nodes that the layout lacks may be about to register.
+                return Err(OpenError::Starting);
+            }
+        }
+        self.choose_volume(request, view, last, excluded_sites)
+    }
+
+    fn choose_volume(
+        &self,
+        request: &OpenRequest,
+        view: &ClusterView,
+        &Template { layout, ref matrix }: &Template,
         excluded_sites: &BTreeSet<SiteId>,
     ) -> Result<Candidate, OpenError> {
         let (profile, topology) = (self.cluster.profile, view.topology());
@@ -364,10 +422,12 @@ impl Opener {
         let node_filter = self.build_node_filter();
         let is_usable = |node: &Node| node_filter(node) && !excluded_sites.contains(&node.site);
         if request.class.is_archive()
-            && let Some(volume) = self.choose_sealed_volume(view, is_usable, preference)
+            && let Some(volume) =
+                self.choose_sealed_volume(view, layout.kind(), is_usable, preference)
         {
             return Ok(Candidate {
                 existing: Some((volume.id, volume.epoch)),
+                layout: volume.layout,
                 holders: volume.iter_nodes().collect(),
             });
         }
@@ -377,30 +437,25 @@ impl Opener {
             false => view.count_node_volumes(node),
         };
         let rng = &mut rand::rng();
-        let placement = place_spread_volume(
-            profile.group_layout(),
-            topology,
-            is_usable,
-            get_slot_count,
-            preference,
-            rng,
-        );
-        let is_aligned =
-            |holders: &Vec<_>| has_one_site_per_group(profile.group_layout(), topology, holders);
+        let placement =
+            place_spread_volume(layout, topology, is_usable, get_slot_count, preference, rng);
+        let is_aligned = |holders: &Vec<_>| has_one_site_per_group(layout, topology, holders);
         // The first nodes to come up would otherwise get volumes with groups split across sites.
         if self.is_cluster_starting(view) && !placement.as_ref().is_ok_and(is_aligned) {
             return Err(OpenError::Starting);
         }
         Ok(Candidate {
             existing: None,
+            layout: layout.kind(),
             holders: placement?,
         })
     }
 
-    /// Returns the volumes that can be reopened once they are sealed and healthy.
+    /// Returns the volumes with `layout` that can be reopened once they are sealed and healthy.
     fn iter_reusable_volumes<'view>(
         &self,
         view: &'view ClusterView,
+        layout: LayoutKind,
     ) -> impl Iterator<Item = &'view Arc<Volume>> {
         view.volumes_by_length()
             .take_while(|volume| {
@@ -410,8 +465,9 @@ impl Opener {
                     volume.committed_length,
                 )
             })
-            .filter(|volume| {
+            .filter(move |volume| {
                 !volume.id.is_staging()
+                    && volume.layout == layout
                     && view.security().has_current_tag_key(volume.id)
                     && !volume.is_unreconciled()
                     && !self.full_volumes.lock().contains(volume.id)
@@ -420,12 +476,17 @@ impl Opener {
 
     /// Returns whether the volumes that await repair will bring the pool to its active count.
     /// A volume of this gateway with a failed holder counts before its seal has been committed.
-    fn can_defer_creation(&self, request: &OpenRequest, view: &ClusterView) -> bool {
+    fn can_defer_creation(
+        &self,
+        request: &OpenRequest,
+        view: &ClusterView,
+        layout: LayoutKind,
+    ) -> bool {
         if request.is_urgent || !request.class.is_archive() {
             return false;
         }
         let is_usable = self.build_node_filter();
-        let awaited_volumes = self.iter_reusable_volumes(view).filter(|volume| {
+        let awaited_volumes = self.iter_reusable_volumes(view, layout).filter(|volume| {
             volume.owner.is_none_or(|owner| {
                 owner == self.cluster.session && !has_usable_holders(view, volume, &is_usable)
             })
@@ -441,6 +502,7 @@ impl Opener {
     fn choose_sealed_volume<'view>(
         &self,
         view: &'view ClusterView,
+        layout: LayoutKind,
         is_usable: impl Fn(&Node) -> bool,
         preference: &UnitRowPreference,
     ) -> Option<&'view Arc<Volume>> {
@@ -452,7 +514,7 @@ impl Opener {
                 && volume.is_healthy(view.topology())
                 && has_usable_holders(view, volume, &is_usable)
         };
-        self.iter_reusable_volumes(view)
+        self.iter_reusable_volumes(view, layout)
             .filter(is_reopenable)
             .min_by_key(|volume| {
                 (

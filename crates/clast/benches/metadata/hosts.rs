@@ -55,7 +55,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn start(options: &Options) -> anyhow::Result<Self> {
-        let authority = Authority::generate(PROFILE, options.shards)?;
+        let authority = Authority::generate(PROFILE.group_layout(), options.shards)?;
         let transport = TransportConfig::default();
         let directories = options.directories.iter().map(TempDir::new_in);
         let directories = directories.collect::<Result<Vec<_>, _>>()?;

@@ -64,6 +64,7 @@ async fn load_volume(
         client.create_volume(
             session,
             VolumeClass::Archive,
+            clast_codec::LayoutKind::Groups,
             matrix.clone(),
             holders.clone(),
         )

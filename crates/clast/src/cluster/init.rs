@@ -6,13 +6,13 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use clap::{Args, value_parser};
 use clast_authority::Authority;
-use clast_codec::Profile;
+use clast_codec::{LayoutKind, Profile};
 use clast_gateway::AccessKeyPair;
 use serde::Serialize;
 
 use crate::output::{OutputArguments, Report};
 use crate::private_file::{create_private_directory, write_private_file};
-use crate::profile::parse_profile;
+use crate::profile::{parse_profile, select_layout};
 
 pub(super) const AUTHORITY_FILE: &str = "authority.toml";
 const ADMIN_KEY_FILE: &str = "admin-key.toml";
@@ -25,6 +25,9 @@ pub struct InitArguments {
     /// default (48 nodes or more), small (9 or more), or SYMBOLS,GROUPS,GROUP_SIZE,TOLERANCE,CHUNK_SIZE
     #[arg(long, default_value = "default", value_parser = parse_profile)]
     profile: Profile,
+    /// Layout of new volumes: grid, with checks across sites, or groups [default: grid, if the profile has one]
+    #[arg(long)]
+    layout: Option<LayoutKind>,
     /// Number of Raft groups over which manifests are hashed, about one per 100 million files; it cannot be changed later
     #[arg(long, value_name = "COUNT", default_value_t = 32, value_parser = value_parser!(u32).range(1..=1024))]
     catalog_shards: u32,
@@ -41,7 +44,8 @@ struct InitReport {
 
 impl InitArguments {
     pub fn run(self) -> anyhow::Result<()> {
-        let authority = Authority::generate(self.profile, self.catalog_shards)?;
+        let layout = select_layout(self.profile, self.layout)?;
+        let authority = Authority::generate(layout, self.catalog_shards)?;
         let report = InitReport {
             cluster_id: authority.parameters().cluster_id.to_string(),
             authority_file: self.directory.join(AUTHORITY_FILE),

@@ -31,6 +31,9 @@ pub struct SetArguments {
     /// Chunks that a stripe of a new file interleaves, from 1 to 32; more saves seeks, fewer saves CPU in an outage
     #[arg(long, value_name = "N")]
     max_stripe_depth: Option<usize>,
+    /// Layout of new volumes: grid, which takes 4% more disk and carries more reads in an outage, or groups
+    #[arg(long)]
+    layout: Option<clast_codec::LayoutKind>,
     /// Whether gateways store manifest copies of the keys that lack one; off pauses that
     #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     backfill: Option<bool>,
@@ -50,6 +53,7 @@ impl SetArguments {
             scrub_interval_seconds: self.scrub_interval.map(|interval| interval.as_secs()),
             retirement_delay_seconds: self.retirement_delay.map(|delay| delay.as_secs()),
             max_stripe_depth: self.max_stripe_depth,
+            layout: self.layout,
             backfill: self.backfill,
             backfill_rate: self.backfill_rate,
         };
@@ -79,9 +83,10 @@ impl Report for SettingsReport {
         )?;
         writeln!(
             output,
-            "backfill\t{}\nbackfill-rate\t{} keys/s",
+            "backfill\t{}\nbackfill-rate\t{} keys/s\nlayout\t{}",
             if self.backfill { "on" } else { "off" },
-            self.backfill_rate
+            self.backfill_rate,
+            self.layout
         )
     }
 }

@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 
 use bytesize::ByteSize;
 use clap::{Args, value_parser};
-use clast_codec::Profile;
+use clast_codec::{LayoutKind, Profile};
 use clast_planner::repair::RepairMode;
 use humantime::Duration;
 use toml::Table;
@@ -33,6 +33,9 @@ pub struct UpOptions {
     /// default (48 nodes or more), small (9 or more), or SYMBOLS,GROUPS,GROUP_SIZE,TOLERANCE,CHUNK_SIZE
     #[arg(long, value_parser = parse_profile)]
     pub profile: Option<Profile>,
+    /// Layout of a new cluster's volumes: grid or groups [default: grid, if the profile has one]
+    #[arg(long)]
+    pub layout: Option<LayoutKind>,
     /// Number of catalog shards [default: 2]
     #[arg(long, value_name = "COUNT")]
     pub catalog_shards: Option<u32>,

@@ -60,7 +60,7 @@ impl ExportArguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let client = self.report.connection.create_client()?;
         let stat = self.url.fetch_stat(&client).await?;
-        let slot_count = stat.profile.group_layout().slot_count();
+        let slot_count = stat.profile.get_max_slot_count();
         let fragments = (self.select_chunks(&stat.stripes)?)
             .flat_map(|chunk| (0..slot_count).map(move |slot| (chunk, slot)));
         let mut responses = futures::stream::iter(fragments.clone())
@@ -78,6 +78,8 @@ impl ExportArguments {
                     report.stripe = fragment.get_stripe();
                     report.files.push(self.write_file(chunk, slot, &contents)?);
                 }
+                // The volume of this chunk has a smaller layout.
+                Err(ClientError::Status { code, .. }) if code == "NoSuchSlot" => {}
                 Err(ClientError::Status { code, message, .. }) if code == "NoSuchResource" => {
                     report.skipped_slots.push(SkippedSlot {
                         chunk,

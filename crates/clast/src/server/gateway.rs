@@ -111,7 +111,7 @@ pub struct GatewayArguments {
     #[arg(long, env = "CLAST_READ_MEMORY", value_name = "SIZE", value_parser = parse_capacity)]
     read_memory: Option<ByteSize>,
     /// Memory for uploads in progress
-    #[arg(long, env = "CLAST_WRITE_MEMORY", value_name = "SIZE", default_value = "288MiB", value_parser = parse_capacity)]
+    #[arg(long, env = "CLAST_WRITE_MEMORY", value_name = "SIZE", default_value = "576MiB", value_parser = parse_capacity)]
     write_memory: ByteSize,
     /// Space for slow uploads in the temporary directory [default: half of its free space, at most 4GiB]
     #[arg(long, env = "CLAST_SPOOL_SIZE", value_name = "SIZE", value_parser = parse_capacity)]

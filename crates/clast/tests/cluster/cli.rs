@@ -179,7 +179,7 @@ fn configuration_errors_name_the_file_key_and_value() {
         "encrypt_loopback = 3",
         "repair_delay = \"15M\"",
         "upload_expiry = \"0s\"",
-        "write_memory = 288",
+        "write_memory = 576",
         "log = \"warning\"",
     ] {
         fs::write(&path, line).unwrap();

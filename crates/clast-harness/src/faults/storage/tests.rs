@@ -19,6 +19,7 @@ fn create_volume() -> Volume {
         coefficients: matrix.row(index).to_vec(),
     };
     Volume {
+        layout: Default::default(),
         id: 1,
         epoch: 1,
         committed_length: 512,

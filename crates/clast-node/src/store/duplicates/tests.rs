@@ -40,7 +40,7 @@ struct Fixture {
 impl Fixture {
     async fn new(outdated_records: &'static str) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let authority = Authority::generate(Profile::SMALL, 1).unwrap();
+        let authority = Authority::generate(Profile::SMALL.group_layout(), 1).unwrap();
         let bundle = authority.issue(Role::Node, "node", "site").unwrap();
         let paths = ["outdated", "complete"].map(|name| directory.path().join(name));
         let store = Store::new(&bundle, &paths).unwrap();
@@ -82,7 +82,9 @@ async fn create_file(
     let directory = Arc::new(DataDirectory::open(&path, bundle, DiskQueue::new(&path)).unwrap());
     let file = Arc::new(SlotFile::new(ID, directory, Arc::clone(&store.context)));
     let write_epoch = WriteEpoch(write_epoch);
-    file.open_write_epoch(write_epoch, 0, 0).await.unwrap();
+    file.open_write_epoch(write_epoch, 0, 0, Default::default())
+        .await
+        .unwrap();
     let append = file.append_records(write_epoch, 0, Bytes::from(records), IoClass::Append);
     append.await.unwrap();
     file

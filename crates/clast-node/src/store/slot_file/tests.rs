@@ -19,7 +19,7 @@ const DESCRIPTOR_LIMIT: usize = 4;
 
 /// Returns open slot files of one directory that hold 4 bytes each.
 async fn create_slots(path: &Path, count: u64) -> Vec<Arc<SlotFile>> {
-    let authority = Authority::generate(Profile::SMALL, 1).unwrap();
+    let authority = Authority::generate(Profile::SMALL.group_layout(), 1).unwrap();
     let bundle = authority.issue(Role::Node, "node", "site").unwrap();
     let directory = Arc::new(DataDirectory::open(path, &bundle, DiskQueue::new(path)).unwrap());
     let context = Arc::new(SlotContext::new(*bundle.parameters(), DESCRIPTOR_LIMIT));
@@ -31,7 +31,9 @@ async fn create_slots(path: &Path, count: u64) -> Vec<Arc<SlotFile>> {
             generation: Generation(1),
         };
         let slot = Arc::new(SlotFile::new(id, directory.clone(), context.clone()));
-        slot.open_write_epoch(WriteEpoch(1), 0, 0).await.unwrap();
+        slot.open_write_epoch(WriteEpoch(1), 0, 0, Default::default())
+            .await
+            .unwrap();
         append_bytes(&slot, 1).await.unwrap();
         slots.push(slot);
     }
@@ -114,7 +116,9 @@ async fn a_full_disk_ends_the_write_epoch_and_keeps_the_data() {
 
     slot.reopen_file().unwrap();
     assert_eq!(append_bytes(&slot, 1).await, Err(SlotError::NotOpen));
-    slot.open_write_epoch(WriteEpoch(2), 4, 0).await.unwrap();
+    slot.open_write_epoch(WriteEpoch(2), 4, 0, Default::default())
+        .await
+        .unwrap();
     append_bytes(&slot, 2).await.unwrap();
 }
 

@@ -9,7 +9,7 @@ use crate::peers::tests::{create_leader_report, start_claimed_leader};
 
 #[tokio::test]
 async fn only_a_follower_renews_the_confirmation_of_a_leader() {
-    let authority = Authority::generate(clast_codec::Profile::SMALL, 1).unwrap();
+    let authority = Authority::generate(clast_codec::Profile::SMALL.group_layout(), 1).unwrap();
     let issue_bundle = |role, name| authority.issue(role, name, "site-0").unwrap();
     let (gateway, group) = (issue_bundle(Role::Gateway, "gateway"), GroupId::Cluster);
     let claimant =
@@ -36,7 +36,7 @@ async fn only_a_follower_renews_the_confirmation_of_a_leader() {
 
 #[tokio::test]
 async fn a_failed_direct_call_does_not_drop_the_relay_that_has_replaced_it() {
-    let authority = Authority::generate(clast_codec::Profile::SMALL, 1).unwrap();
+    let authority = Authority::generate(clast_codec::Profile::SMALL.group_layout(), 1).unwrap();
     let gateway = authority.issue(Role::Gateway, "gateway", "site-0").unwrap();
     let (rpc, group) = (Client::new(&gateway, Default::default()), GroupId::Cluster);
     let discovery = RaftClient::new(rpc, &gateway, Vec::new(), None).discovery;

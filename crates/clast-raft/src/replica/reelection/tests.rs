@@ -33,7 +33,7 @@ struct Group {
 impl Group {
     /// Returns a group that voter 0 leads.
     async fn start() -> Self {
-        let authority = Authority::generate(clast_codec::Profile::SMALL, 1).unwrap();
+        let authority = Authority::generate(clast_codec::Profile::SMALL.group_layout(), 1).unwrap();
         let directory = tempfile::tempdir().unwrap();
         let (mut replicas, mut voters) = (Vec::new(), Members::new());
         for index in 0..VOTER_COUNT {

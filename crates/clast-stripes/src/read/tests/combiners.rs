@@ -17,7 +17,7 @@ const TWO_LOSSES: [(usize, Fault); 2] = [(0, Fault::Down), (1, Fault::Down)];
 
 impl Combiners for MockHolders<'_> {
     fn get_recoding_site(&self, slot: usize) -> Option<SiteId> {
-        let group = self.window.profile.group_layout().group_of(slot);
+        let group = self.get_layout().group_of(slot);
         (self.volume.has_sites && group != OWN_GROUP).then_some(SiteId(group as _))
     }
 

@@ -3,7 +3,9 @@
 use std::{collections::HashMap, future::pending, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use clast_codec::{Matrix, Profile, Tag, combine_rows, hash_chunk, hash_symbol, solve_weights};
+use clast_codec::{
+    Layout, Matrix, Profile, Tag, combine_rows, hash_chunk, hash_symbol, solve_weights,
+};
 use clast_metadata::{ChunkRef, Stripe, StripeList};
 use clast_planner::stripe::{StripeGeometry, StripeLayout, split_stripes};
 use clast_planner::{ChunkAddress, read::SlotStatus};
@@ -38,6 +40,7 @@ pub enum Fault {
 
 pub struct MockVolume {
     profile: Profile,
+    layout: Layout,
     matrix: Matrix,
     slot_files: Vec<Vec<u8>>,
     metrics: ReadMetrics,
@@ -56,11 +59,13 @@ pub struct MockVolume {
 }
 
 impl MockVolume {
-    pub fn store_file(profile: Profile, matrix: Matrix, content: &[u8], depth: usize) -> Self {
+    pub fn store_file(layout: Layout, matrix: Matrix, content: &[u8], depth: usize) -> Self {
+        let profile = layout.profile();
         let mut volume = Self {
             profile,
+            layout,
             matrix,
-            slot_files: vec![Vec::new(); profile.group_layout().slot_count()],
+            slot_files: vec![Vec::new(); layout.slot_count()],
             metrics: ReadMetrics::register_in(&mut Default::default()),
             stripes: StripeList::default(),
             faults: HashMap::new(),
@@ -161,6 +166,10 @@ impl MockHolders<'_> {
 }
 
 impl Holders for MockHolders<'_> {
+    fn get_layout(&self) -> Layout {
+        self.volume.layout
+    }
+
     fn get_matrix(&self) -> &Matrix {
         &self.volume.matrix
     }
@@ -173,7 +182,7 @@ impl Holders for MockHolders<'_> {
     }
 
     fn estimate_costs(&self) -> Vec<Duration> {
-        let slots = 0..self.volume.profile.group_layout().slot_count() as u64;
+        let slots = 0..self.volume.layout.slot_count() as u64;
         slots
             .map(|slot| Duration::from_millis(slot * 7 % 11))
             .collect()

@@ -99,15 +99,16 @@ impl DevCluster {
         let node_count = options.nodes.unwrap_or(60);
         let site_count = options.sites.unwrap_or(6);
         ensure!(
-            usize::from(node_count) >= profile.group_layout().slot_count(),
+            usize::from(node_count) >= profile.min_slot_count(),
             "--nodes is {node_count}, but the profile needs at least {}; see --profile",
-            profile.group_layout().slot_count()
+            profile.min_slot_count()
         );
         ensure!(
             site_count <= node_count,
             "--sites ({site_count}) exceeds --nodes ({node_count})"
         );
-        let authority = Authority::generate(profile, options.catalog_shards.unwrap_or(2))?;
+        let layout = crate::profile::select_layout(profile, options.layout)?;
+        let authority = Authority::generate(layout, options.catalog_shards.unwrap_or(2))?;
 
         fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
@@ -149,6 +150,13 @@ impl DevCluster {
                 .profile
                 .is_none_or(|profile| profile == parameters.profile),
             "--profile differs from that of the existing cluster"
+        );
+        ensure!(
+            options
+                .layout
+                .is_none_or(|layout| layout == parameters.initial_layout),
+            "the existing cluster was created with --layout {}; `clast cluster set --layout` changes it",
+            parameters.initial_layout
         );
         ensure!(
             options

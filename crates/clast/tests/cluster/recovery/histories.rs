@@ -222,6 +222,7 @@ async fn requests_of_a_gateway_that_was_paused_across_a_recovery_are_refused() {
         write_epoch,
         length: 0,
         optional_tail_length: 0,
+        layout: volume.layout,
         history,
     };
     let deallocation = Deallocate {

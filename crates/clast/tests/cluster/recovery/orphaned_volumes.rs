@@ -25,7 +25,13 @@ async fn create_orphaned_volume(cluster: &TestCluster, class: VolumeClass) -> u6
     let (_, _, metadata) = connect_as_gateway(cluster, "node-0");
     let open = metadata.get_volume(VolumeId(volumes[0].id)).await.unwrap();
     let holders = open.iter_nodes().collect();
-    let creation = metadata.create_volume(open.owner.unwrap(), class, open.matrix, holders);
+    let creation = metadata.create_volume(
+        open.owner.unwrap(),
+        class,
+        open.layout,
+        open.matrix,
+        holders,
+    );
     creation.await.unwrap().id.0
 }
 
