@@ -11,6 +11,20 @@ from support.cluster import build_binary, start_cluster
 
 # A test with one of these markers is deselected unless the option of the same name is given.
 OPTIONAL_MARKERS = ["large_file", "previous_binary", "sample_directory"]
+# These have the marker `quick`, like every test that uses the shared default cluster.
+QUICK_MODULES = {
+    "test_attributes",
+    "test_availability",
+    "test_dataselect",
+    "test_errors",
+    "test_formats",
+    "test_obspy",
+    "test_scrub",
+    "test_settings",
+    "test_status",
+    "test_stripes",
+    "test_upgrade",
+}
 
 
 def pytest_addoption(parser):
@@ -35,9 +49,14 @@ def get_worker_group(item) -> str:
     return item.path.stem
 
 
+# The markers must exist before `-m` selects by them.
+@pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(config, items):
     for item in items:
-        item.add_marker(pytest.mark.xdist_group(get_worker_group(item)))
+        group = get_worker_group(item)
+        item.add_marker(pytest.mark.xdist_group(group))
+        if group == "default_cluster" or item.path.stem in QUICK_MODULES:
+            item.add_marker(pytest.mark.quick)
     disabled_markers = [name for name in OPTIONAL_MARKERS if not config.getoption(name)]
     deselected = [item for item in items if any(map(item.get_closest_marker, disabled_markers))]
     config.hook.pytest_deselected(items=deselected)
