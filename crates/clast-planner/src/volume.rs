@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use clast_codec::{Layout, LayoutKind, Matrix, Profile};
+use clast_codec::{Layout, LayoutKind, Matrix, Profile, SlotSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -279,6 +279,13 @@ impl<M> Volume<M> {
             .iter()
             .filter(|slot| slot.is_available(topology))
             .count()
+    }
+
+    /// Returns the slots that are lost, or on a node or disk that is not readable.
+    pub fn find_unavailable_slots(&self, topology: &Topology) -> SlotSet {
+        (0..self.slots.len())
+            .filter(|&slot| !self.slots[slot].is_available(topology))
+            .collect()
     }
 
     /// Returns whether every slot is available, though perhaps damaged.

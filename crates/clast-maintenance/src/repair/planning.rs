@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use clast_metadata::ClusterView;
 use clast_planner::capacity::can_store;
 use clast_planner::repair::{
-    ChainConstraints, ChainPlanner, MovePlanner, Newcomer, Rebalancing, RepairMode,
+    ChainConstraints, ChainPlanner, MAX_DRAW_COUNT, MovePlanner, Newcomer, Rebalancing, RepairMode,
     SpaceRequirements, Target, apply_targets, check_repairable, draw_targets,
     find_ranges_beyond_tolerance, find_unrepairable_ranges, list_draining_slots,
 };
@@ -25,8 +25,6 @@ use super::reverification::{ReverifiedRanges, Reverifier};
 use super::silence::is_silent;
 use super::{RepairError, may_omit_ranges};
 
-/// The number of rejected draws after which the rows are restored exactly.
-const MAX_DRAW_COUNT: u64 = 16;
 /// How long a node that failed as a newcomer is not the destination of a move.
 const NEWCOMER_AVOIDANCE_DURATION: Duration = Duration::from_secs(60);
 /// Added to the slot count of a silent or unstable node, which makes it the last choice of its site.
@@ -257,13 +255,21 @@ impl TargetPlanner {
                 draw_index,
             )
         };
+        // The rows of the transfers under way were certified when those began.
+        let staged_targets = Vec::from_iter(volume.transfers.iter().map(Target::from));
+        let staged_matrix = apply_targets(&volume.matrix, &staged_targets);
         let search = async {
             for draw_index in 0..MAX_DRAW_COUNT {
                 let targets = draw(Some(self.mode), draw_index);
                 let updated = apply_targets(&volume.matrix, &targets);
-                if certifier
-                    .certify_update(profile.group_layout(), Arc::clone(&volume.matrix), updated)
-                    .await
+                if updated == staged_matrix
+                    || certifier
+                        .certify_update(
+                            volume.get_layout(profile),
+                            Arc::clone(&volume.matrix),
+                            updated,
+                        )
+                        .await
                 {
                     return Some(targets);
                 }

@@ -138,10 +138,11 @@ mod tests {
 
     use super::*;
 
-    fn insert_volume(queue: &mut RepairQueue, id: u64, available_slot_count: usize, start_ms: u64) {
+    fn insert_volume(queue: &mut RepairQueue, id: u64, margin: i64, start_ms: u64) {
         queue.insert_volume(
             RepairPriority {
-                available_slot_count,
+                margin,
+                has_all_slots: false,
                 volume: VolumeId(id),
             },
             Timestamp(start_ms),
@@ -155,17 +156,17 @@ mod tests {
     }
 
     #[test]
-    fn due_volumes_leave_with_the_fewest_slots_first() {
+    fn due_volumes_leave_with_the_smallest_margin_first() {
         let mut queue = RepairQueue::default();
-        for (id, available_slot_count, start_ms) in [
-            (1, 47, 10),
-            (2, 46, 20),
-            (3, 39, 99),
-            (4, 47, 0),
-            (4, 40, 30),
-            (5, 38, 0),
+        for (id, margin, start_ms) in [
+            (1, 9, 10),
+            (2, 8, 20),
+            (3, 1, 99),
+            (4, 9, 0),
+            (4, 2, 30),
+            (5, 0, 0),
         ] {
-            insert_volume(&mut queue, id, available_slot_count, start_ms);
+            insert_volume(&mut queue, id, margin, start_ms);
         }
         queue.remove_volume(VolumeId(5));
         assert_eq!(drain_due_volumes(&mut queue, 50), [4, 2, 1]);
@@ -203,13 +204,13 @@ mod tests {
         let mut queue = RepairQueue::default();
         for expected_delay_ms in [1000, 2000, 4000, 8000, 16_000, 32_000, 60_000, 60_000] {
             queue.record_failure(VolumeId(1), Timestamp(0), Timestamp(0));
-            insert_volume(&mut queue, 1, 38, 0);
-            insert_volume(&mut queue, 2, 47, 0);
+            insert_volume(&mut queue, 1, 0, 0);
+            insert_volume(&mut queue, 2, 9, 0);
             assert_eq!(drain_due_volumes(&mut queue, expected_delay_ms - 1), [2]);
             assert_eq!(drain_due_volumes(&mut queue, expected_delay_ms), [1]);
         }
         queue.clear_all_backoffs();
-        insert_volume(&mut queue, 1, 38, 0);
+        insert_volume(&mut queue, 1, 0, 0);
         assert_eq!(drain_due_volumes(&mut queue, 0), [1]);
     }
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use clast_codec::Profile;
 use clast_metadata::ClusterView;
-use clast_planner::repair::{Newcomer, choose_newcomers, list_active_transfers};
+use clast_planner::repair::{Newcomer, choose_next_newcomers, list_active_transfers};
 use clast_planner::{Node, NodeId, SiteId, SlotIndex, Volume, VolumeId};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -76,7 +76,7 @@ impl<'a> ReceiverLoads<'a> {
                 + TRANSFER_PENALTY * transfer_count
                 + get_penalty(node)
         };
-        choose_newcomers(
+        choose_next_newcomers(
             self.profile,
             self.view.topology(),
             volume,

@@ -114,7 +114,7 @@ fn find_candidate_ranges<'a>(
     let volume = view.get_volume(id.volume)?;
     let mut undecodable = find_all_undecodable_ranges(profile, view.topology(), volume);
     undecodable.remove(summary.length..u64::MAX);
-    (!undecodable.is_empty() && id.slot.as_usize() < profile.group_layout().slot_count())
+    (!undecodable.is_empty() && id.slot.as_usize() < volume.slots.len())
         .then_some((volume, undecodable))
 }
 

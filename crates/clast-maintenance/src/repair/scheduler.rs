@@ -8,7 +8,6 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use clast_codec::Profile;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::repair::{RepairPriority, list_draining_slots};
 use clast_planner::{Node, NodeId, Timestamp, Volume, VolumeId};
@@ -220,8 +219,10 @@ impl Scheduler {
             }
             if !volume.transfers.is_empty() {
                 // An interrupted repair is resumed or aborted without delay.
-                self.queue
-                    .insert_volume(RepairPriority::new(volume, view.topology()), Timestamp(0));
+                self.queue.insert_volume(
+                    RepairPriority::new(cluster.profile, volume, view.topology()),
+                    Timestamp(0),
+                );
             }
         }
     }
@@ -231,12 +232,7 @@ impl Scheduler {
         let view = Arc::clone(&self.view);
         let volume_limit = LazyCell::new(|| get_volume_limit(&view));
         while let Some(volume) = self.queue.pop_due_volume(now, |priority| {
-            has_free_worker(
-                self.cluster.profile,
-                priority,
-                self.tasks.len(),
-                *volume_limit,
-            )
+            has_free_worker(priority, self.tasks.len(), *volume_limit)
         }) {
             self.spawn_worker(volume);
         }
@@ -340,13 +336,8 @@ impl Scheduler {
     }
 }
 
-fn has_free_worker(
-    profile: Profile,
-    priority: &RepairPriority,
-    running_count: usize,
-    volume_limit: usize,
-) -> bool {
-    let reserved_count = if priority.is_critical(profile) {
+fn has_free_worker(priority: &RepairPriority, running_count: usize, volume_limit: usize) -> bool {
+    let reserved_count = if priority.is_critical() {
         RESERVED_WORKER_COUNT
     } else {
         0
@@ -402,7 +393,8 @@ mod tests {
         };
         attempt.schedule_retry(&mut queue, Some(&error), Timestamp(wall_duration_ms));
         let priority = RepairPriority {
-            available_slot_count: 48,
+            margin: 10,
+            has_all_slots: true,
             volume,
         };
         queue.insert_volume(priority, Timestamp(0));
@@ -424,11 +416,12 @@ mod tests {
     #[test]
     fn only_a_critical_volume_starts_while_the_ordinary_workers_are_busy() {
         let mut queue = RepairQueue::default();
-        for (id, available_slot_count) in [(1, 40), (2, 39)] {
+        for (id, margin) in [(1, 2), (2, 1)] {
             let volume = VolumeId(id);
             queue.insert_volume(
                 RepairPriority {
-                    available_slot_count,
+                    margin,
+                    has_all_slots: false,
                     volume,
                 },
                 Timestamp(0),
@@ -436,7 +429,7 @@ mod tests {
         }
         let started = [16, 8, 8, 7].map(|running_count| {
             queue.pop_due_volume(Timestamp(0), |priority| {
-                has_free_worker(Profile::DEFAULT, priority, running_count, 8)
+                has_free_worker(priority, running_count, 8)
             })
         });
         assert_eq!(started, [None, Some(VolumeId(2)), None, Some(VolumeId(1))]);

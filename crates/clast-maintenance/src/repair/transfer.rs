@@ -50,10 +50,8 @@ pub(super) async fn run_transfers(
     // An audited prefix is never written again, so only transfers with equal ones share a chain.
     let mut groups = BTreeMap::<_, Vec<&Transfer>>::new();
     for transfer in &volume.transfers {
-        let group = coordinator
-            .cluster
-            .profile
-            .group_layout()
+        let group = volume
+            .get_layout(coordinator.cluster.profile)
             .group_of(transfer.slot.as_usize());
         groups
             .entry((group, transfer.audited_length))
@@ -171,7 +169,7 @@ impl<'a> GroupTransfer<'a> {
         let profile = self.coordinator.cluster.profile;
         if self.is_move {
             IoClass::Background
-        } else if RepairPriority::new(volume, view.topology()).is_urgent(profile) {
+        } else if RepairPriority::new(profile, volume, view.topology()).is_urgent() {
             IoClass::UrgentRepair
         } else {
             IoClass::Repair
@@ -416,9 +414,7 @@ impl<'a> GroupTransfer<'a> {
         self.failure_time = Instant::now();
         self.failure_count += 1;
         // More than damage in every slot and `tolerance` colluders can cause.
-        if self.failure_count
-            > profile.group_layout().slot_count() + (profile.tolerance() + 1).pow(2)
-        {
+        if self.failure_count > self.volume.slots.len() + (profile.tolerance() + 1).pow(2) {
             return Err(RepairError::NoProgress {
                 offset,
                 failure_count: self.failure_count,

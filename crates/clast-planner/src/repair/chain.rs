@@ -1,17 +1,21 @@
 //! Plans recode chains: which helpers take part, in what order, and with which weights.
 //!
+//! The helpers are those of the cheapest local checks, or else the cheapest independent rows.
+//!
 //! Each target is a weighted sum of the helpers' fragments. After hop `j`, the chain must carry
 //! every target's partial sum over the first `j` helpers, but only a basis of those partial sums
 //! is sent. When a group has lost `m` slots, its survivors span all but `m - 1` of its dimensions,
 //! so the partial sums over helpers outside the group have rank `m - 1`. That is all that crosses
 //! sites. Within a site, `hops` avoids sending those rows from helper to helper.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use clast_codec::{Profile, solve_weights};
+use clast_codec::{Layout, Profile, SlotSet, solve_weights};
 
 use super::helper_order::{Helper, find_path, sort_by_cost};
 use super::hops::{Hop, build_hops, rotate_sites};
+use super::local_checks::{LocalRepair, find_local_repair};
 use super::{ChainConstraints, Target, get_site};
 use crate::{
     Membership, Node, NodeId, RangeSet, Slot, SlotIndex, SlotState, Topology, Volume, VolumeId,
@@ -106,7 +110,7 @@ impl ChainPlanner<'_> {
     /// ends. Call it again from the end of that prefix for the rest.
     ///
     /// A target whose row its old holder can still supply is copied from there. The other targets
-    /// share one chain per group.
+    /// share one chain per local check. Those that no check restores join the chain of their group.
     pub fn plan_range(
         &self,
         targets: &[Target],
@@ -115,17 +119,23 @@ impl ChainPlanner<'_> {
         let range = range.start..self.find_damage_boundary(&range);
         let helpers = self.list_helpers(&range);
         let mut chains = Vec::new();
-        let mut recoded_targets = vec![Vec::new(); self.profile.group_count()];
+        let (layout, mut recoded_targets) = (self.get_layout(), BTreeMap::<SlotSet, Vec<_>>::new());
         for target in targets {
             match self.plan_copy(target, &helpers) {
                 Some(chain) => chains.push(chain),
-                None => recoded_targets
-                    [self.profile.group_layout().group_of(target.slot.as_usize())]
-                .push(target),
+                None => {
+                    let group = layout
+                        .group_slots(layout.group_of(target.slot.as_usize()))
+                        .collect();
+                    let check = self
+                        .find_local_repair(&helpers, target)
+                        .map_or(group, |repair| repair.check);
+                    recoded_targets.entry(check).or_default().push(target);
+                }
             }
         }
-        for group_targets in recoded_targets.iter().filter(|targets| !targets.is_empty()) {
-            chains.push(self.plan_group(group_targets, helpers.clone(), &range)?);
+        for check_targets in recoded_targets.values() {
+            chains.push(self.plan_cheapest_chain(check_targets, helpers.clone(), &range)?);
         }
         Ok(RangePlan { range, chains })
     }
@@ -141,6 +151,27 @@ impl ChainPlanner<'_> {
         );
         self.solve_row(slot, row, &helpers, &(0..self.volume.committed_length))
             .map(drop)
+    }
+
+    pub(super) fn get_layout(&self) -> Layout {
+        self.volume.get_layout(self.profile)
+    }
+
+    fn find_local_repair(&self, helpers: &[Helper], target: &Target) -> Option<LocalRepair> {
+        find_local_repair(
+            self.get_layout(),
+            self.topology,
+            self.volume,
+            helpers,
+            target,
+        )
+    }
+
+    /// Returns the helpers of all `targets`, if local checks restore each of them.
+    fn find_local_helpers(&self, helpers: &[Helper], targets: &[&Target]) -> Option<SlotSet> {
+        targets.iter().try_fold(SlotSet::EMPTY, |union, target| {
+            Some(union | self.find_local_repair(helpers, target)?.helper_slots)
+        })
     }
 
     fn iter_damage(&self, slot: SlotIndex) -> impl Iterator<Item = &RangeSet> {
@@ -160,6 +191,7 @@ impl ChainPlanner<'_> {
     }
 
     pub(super) fn list_helpers(&self, range: &Range<u64>) -> Vec<Helper> {
+        let layout = self.get_layout();
         self.volume
             .iter_slots()
             .filter(|&(index, slot)| {
@@ -173,7 +205,7 @@ impl ChainPlanner<'_> {
                 let node = self.topology.get_node(slot.node)?;
                 Some(Helper {
                     slot: index,
-                    group: self.profile.group_layout().group_of(index.as_usize()),
+                    group: layout.group_of(index.as_usize()),
                     node: node.id,
                     site: node.site,
                     is_quarantined: node.quarantined,
@@ -193,23 +225,22 @@ impl ChainPlanner<'_> {
         })
     }
 
-    fn plan_group(
+    fn plan_cheapest_chain(
         &self,
         targets: &[&Target],
         mut candidates: Vec<Helper>,
         range: &Range<u64>,
     ) -> Result<Chain, UnrepairableRange> {
-        sort_by_cost(self.profile, self.topology, &mut candidates, targets);
+        let layout = self.get_layout();
+        sort_by_cost(layout, self.topology, &mut candidates, targets);
         let chain = self.plan_chain(targets, candidates.clone(), range)?;
-        let group = self
-            .profile
-            .group_layout()
-            .group_of(targets[0].slot.as_usize());
+        let group = layout.group_of(targets[0].slot.as_usize());
         let neighbours = candidates.iter().filter(|helper| helper.group == group);
-        if neighbours.count() + targets.len()
-            >= self.profile.group_layout().group_slots(group).len()
-        {
+        if neighbours.count() + targets.len() >= layout.group_slots(group).len() {
             // The group's check then saves one row in transit, and it needs every neighbour.
+            return Ok(chain);
+        }
+        if self.find_local_helpers(&candidates, targets).is_some() {
             return Ok(chain);
         }
         // The group's disks also serve its degraded reads, so they supply only the rank that the
@@ -233,7 +264,7 @@ impl ChainPlanner<'_> {
         Ok(alternative.filter(adds_no_traffic).unwrap_or(chain))
     }
 
-    /// Plans one chain from the earliest of `candidates` that span `targets`.
+    /// Plans one chain through local checks, or else from the earliest of `candidates` that span `targets`.
     fn plan_chain(
         &self,
         targets: &[&Target],
@@ -257,9 +288,13 @@ impl ChainPlanner<'_> {
         // the chain needs, so the search backtracks.
         let mut candidate_sets = vec![candidates];
         for _ in 0..MAX_HELPER_SET_COUNT {
-            let Some(candidates) = candidate_sets.pop() else {
+            let Some(mut candidates) = candidate_sets.pop() else {
                 break;
             };
+            // The others stay behind them, because a salvaged file need not satisfy the checks of its slot.
+            if let Some(slots) = self.find_local_helpers(&candidates, targets) {
+                candidates.sort_by_key(|helper| !slots.contains(helper.slot.as_usize()));
+            }
             let Ok(weights) = solve_targets(&candidates) else {
                 continue;
             };

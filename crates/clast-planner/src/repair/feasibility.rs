@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use clast_codec::{Profile, RankTracker};
+use clast_codec::{Profile, RankTracker, SlotSet};
 
 use super::chain::is_usable;
 use super::{ChainConstraints, ChainPlanner, UnrepairableRange};
 use crate::{RangeSet, Slot, SlotIndex, Topology, Volume};
 
-/// Returns the unreleased ranges that more than `tolerance` slots lack and that satisfy `predicate`,
+/// Returns the unreleased ranges whose losses I1 does not cover and that satisfy `predicate`,
 /// which takes the indices of the slots that have the range. A slot that fails `is_counted` has none.
 fn find_ranges(
     profile: Profile,
@@ -22,13 +22,12 @@ fn find_ranges(
             .iter_slots()
             .filter(|&(index, slot)| is_counted(index, slot)),
     );
-    let certified_count = profile.group_layout().slot_count() - profile.tolerance();
-    if slots
-        .iter()
-        .filter(|(_, slot)| slot.damaged.is_empty())
-        .count()
-        >= certified_count
-    {
+    let layout = volume.get_layout(profile);
+    let is_tolerated = |present: SlotSet| {
+        layout.is_tolerated(SlotSet::from_iter(0..layout.slot_count()) - present)
+    };
+    let undamaged = slots.iter().filter(|(_, slot)| slot.damaged.is_empty());
+    if is_tolerated(undamaged.map(|(index, _)| index.as_usize()).collect()) {
         return RangeSet::default();
     }
     let damaged = slots.iter().flat_map(|(_, slot)| slot.damaged.iter());
@@ -39,7 +38,7 @@ fn find_ranges(
             .iter()
             .filter(|(_, slot)| !slot.damaged.overlaps(range));
         let indices = Vec::from_iter(holders.map(|(index, _)| index.as_usize()));
-        indices.len() < certified_count && predicate(&indices)
+        !is_tolerated(indices.iter().copied().collect()) && predicate(&indices)
     };
     let ranges = edges
         .iter()

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use clast_codec::Profile;
+use clast_codec::Layout;
 
 use super::{ChainConstraints, Target, get_site};
 use crate::{NodeId, SiteId, SlotIndex, Topology};
@@ -20,20 +20,20 @@ pub(super) struct Helper {
     pub is_quarantined: bool,
 }
 
-/// Sorts `helpers` cheapest first for `targets`, which share a group: that group, then the sites
+/// Sorts `helpers` cheapest first for `targets`: the group of the first one, then the sites
 /// that the chain must reach anyway, then the sites with the most helpers, so that the fewest
 /// sites are visited. Quarantined helpers come last, and so take part only if the others lack rank.
 pub(super) fn sort_by_cost(
-    profile: Profile,
+    layout: Layout,
     topology: &Topology,
     helpers: &mut [Helper],
     targets: &[&Target],
 ) {
-    let group = profile.group_layout().group_of(targets[0].slot.as_usize());
+    let group = layout.group_of(targets[0].slot.as_usize());
     let sites: Vec<_> = helpers.iter().map(|helper| helper.site).collect();
     helpers.sort_by_cached_key(|helper| {
         // Ties go to the groups that follow this one, which spreads the load over the sites.
-        let group_distance = (helper.group + profile.group_count() - group) % profile.group_count();
+        let group_distance = (helper.group + layout.group_count() - group) % layout.group_count();
         (
             helper.is_quarantined,
             group_distance != 0,

@@ -3,7 +3,7 @@
 //! One operation serves death, corruption, join and drain. Its steps are:
 //!
 //! 1. [`RepairSchedule`] selects the slots that are due, and orders the volumes.
-//! 2. [`choose_newcomers`] assigns a node to each of them.
+//! 2. [`choose_next_newcomers`] assigns nodes to those that go first. The others follow their commit.
 //! 3. [`draw_targets`] selects their rows. The caller certifies the matrix that [`apply_targets`]
 //!    returns (I1), and draws again if it is rejected.
 //! 4. [`ChainPlanner`] solves for the weights over the cheapest helpers, range by range.
@@ -16,12 +16,14 @@ mod evacuation;
 mod feasibility;
 mod helper_order;
 mod hops;
+mod local_checks;
 #[cfg(test)]
 mod move_tests;
 mod moves;
 mod newcomers;
 mod partial;
 mod schedule;
+mod slot_order;
 mod targets;
 #[cfg(test)]
 mod tests;
@@ -40,10 +42,13 @@ pub use evacuation::{
 };
 pub use hops::Hop;
 pub use moves::{MovePlanner, Rebalancing, list_draining_slots};
-pub use newcomers::{Newcomer, SpaceRequirements, choose_newcomers};
+pub use newcomers::{Newcomer, SpaceRequirements, choose_newcomers, choose_next_newcomers};
 pub use partial::{AuditedFiles, PartialPlan, Substitution};
 pub use schedule::{Assessment, RepairDelays, RepairPriority, RepairSchedule};
-pub use targets::{ParseRepairModeError, RepairMode, Target, apply_targets, draw_targets};
+pub use slot_order::select_next_slots;
+pub use targets::{
+    MAX_DRAW_COUNT, ParseRepairModeError, RepairMode, Target, apply_targets, draw_targets,
+};
 
 use crate::{NodeId, SiteId, Topology};
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use clast_codec::Profile;
 use rand::Rng;
 
-use super::get_site;
+use super::{get_site, select_next_slots};
 use crate::capacity::accepts_data;
 use crate::placement::choose_replacement;
 use crate::{Node, NodeId, SlotIndex, Topology, Volume};
@@ -130,6 +130,43 @@ pub fn choose_newcomers(
         // An omitted slot keeps its holder, which counts towards its site's limit again. The
         // choices made while it was vacant may then break I3, so they are made again without it.
         slots.remove(newcomers.len());
+    }
+}
+
+/// Like [`choose_newcomers`], for the slots that [`select_next_slots`] keeps. No slot waits for one
+/// that has no newcomer.
+pub fn choose_next_newcomers(
+    profile: Profile,
+    topology: &Topology,
+    volume: &Volume,
+    slots: &[SlotIndex],
+    is_usable: impl Fn(&Node) -> bool,
+    get_slot_count: impl Fn(NodeId) -> usize,
+    rng: &mut impl Rng,
+) -> Vec<Newcomer> {
+    let mut choose = |slots: &[SlotIndex]| {
+        choose_newcomers(
+            profile,
+            topology,
+            volume,
+            slots,
+            &is_usable,
+            &get_slot_count,
+            rng,
+        )
+    };
+    let newcomers = choose(slots);
+    let slots = Vec::from_iter(newcomers.iter().map(|newcomer| newcomer.slot));
+    let next_slots = select_next_slots(volume.get_layout(profile), topology, volume, &slots);
+    if next_slots == slots {
+        return newcomers;
+    }
+    // A slot that waits still counts towards the limit of its site, so a subset could break I3.
+    let next_newcomers = choose(&next_slots);
+    if next_newcomers.is_empty() {
+        newcomers
+    } else {
+        next_newcomers
     }
 }
 

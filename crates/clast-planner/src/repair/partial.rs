@@ -214,20 +214,14 @@ impl ChainPlanner<'_> {
             .iter()
             .filter(|(_, ranges)| ranges.covers(range))
         {
-            let group = self
-                .profile
-                .group_layout()
-                .group_of(file.id.slot.as_usize());
-            let mut candidates =
-                self.profile
-                    .group_layout()
-                    .group_slots(group)
-                    .map(|index| Substitution {
-                        slot: SlotIndex::from_usize(index),
-                        file: file.id,
-                        node: file.node,
-                        row: file.row.clone(),
-                    });
+            let layout = self.get_layout();
+            let group = layout.group_of(file.id.slot.as_usize());
+            let mut candidates = layout.group_slots(group).map(|index| Substitution {
+                slot: SlotIndex::from_usize(index),
+                file: file.id,
+                node: file.node,
+                row: file.row.clone(),
+            });
             // A chain can visit a node only once.
             let source = candidates.find(|source| {
                 assigned

@@ -37,30 +37,33 @@ pub struct RepairDelays {
 /// The order of volumes in the repair queue: the smallest value goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RepairPriority {
-    /// The number of slots that are active on a readable node.
-    pub available_slot_count: usize,
+    /// How many more slots the volume is proved to survive without.
+    pub margin: i64,
+    /// Whether no slot is unavailable.
+    pub has_all_slots: bool,
     /// The volume.
     pub volume: VolumeId,
 }
 
 impl RepairPriority {
     /// Returns the priority of `volume`.
-    pub fn new(volume: &Volume, topology: &Topology) -> Self {
+    pub fn new(profile: Profile, volume: &Volume, topology: &Topology) -> Self {
+        let lost = volume.find_unavailable_slots(topology);
         Self {
-            available_slot_count: volume.count_available_slots(topology),
+            margin: volume.get_layout(profile).get_margin(lost),
+            has_all_slots: lost.is_empty(),
             volume: volume.id,
         }
     }
 
     /// Returns whether slots are unavailable, and at most two more losses are tolerated.
-    pub fn is_urgent(&self, profile: Profile) -> bool {
-        let loss_count = profile.group_layout().slot_count() - self.available_slot_count;
-        loss_count > 0 && loss_count + 2 >= profile.tolerance()
+    pub fn is_urgent(&self) -> bool {
+        !self.has_all_slots && self.margin <= 2
     }
 
     /// Returns whether at most one more loss is tolerated.
-    pub fn is_critical(&self, profile: Profile) -> bool {
-        profile.group_layout().slot_count() - self.available_slot_count + 1 >= profile.tolerance()
+    pub fn is_critical(&self) -> bool {
+        self.margin <= 1
     }
 }
 
@@ -69,7 +72,7 @@ impl RepairPriority {
 pub struct Assessment {
     /// The volume's position in the repair queue.
     pub priority: RepairPriority,
-    /// Whether at most one more loss is tolerated: 9 or more slots down in the default profile.
+    /// Whether at most one more loss is tolerated. In the default profile, one group that is down leaves two.
     pub is_critical: bool,
     /// When repair should start.
     pub start_time: Timestamp,
@@ -127,8 +130,8 @@ impl<'a> RepairSchedule<'a> {
     /// Returns the repair that `volume` needs, or `None` if it is healthy. The result does not
     /// depend on the time, so it holds until the volume or the topology changes.
     pub fn assess_volume(&self, volume: &Volume) -> Option<Assessment> {
-        let priority = RepairPriority::new(volume, self.topology);
-        let is_critical = priority.is_critical(self.profile);
+        let priority = RepairPriority::new(self.profile, volume, self.topology);
+        let is_critical = priority.is_critical();
         let due_times: Vec<_> = volume
             .iter_slots()
             .filter_map(|(slot, _)| Some((slot, self.get_due_time(volume, slot, is_critical)?)))
@@ -181,8 +184,9 @@ impl<'a> RepairSchedule<'a> {
 
     /// Returns whether `site` has all group neighbours of the slot at `index`, and a spare node.
     fn is_repairable_within_site(&self, volume: &Volume, index: SlotIndex, site: SiteId) -> bool {
-        let group = self.profile.group_layout().group_of(index.as_usize());
-        let neighbour_count = volume.slots[self.profile.group_layout().group_slots(group)]
+        let layout = volume.get_layout(self.profile);
+        let group_slots = &volume.slots[layout.group_slots(layout.group_of(index.as_usize()))];
+        let neighbour_count = group_slots
             .iter()
             .filter(|slot| slot.is_available(self.topology))
             .filter(|slot| get_site(self.topology, slot.node) == Some(site))
@@ -194,8 +198,7 @@ impl<'a> RepairSchedule<'a> {
             .filter(|node| node.site == site && node.is_writable())
             .count();
         let writable_node_count = self.writable_node_counts.get(&site).copied().unwrap_or(0);
-        neighbour_count + 1 == self.profile.min_group_size()
-            && writable_node_count > writable_holder_count
+        neighbour_count + 1 == group_slots.len() && writable_node_count > writable_holder_count
     }
 }
 

@@ -3,11 +3,13 @@
 //! A fresh row is a combination of the other rows of its group with all weights nonzero. That
 //! keeps the group's span, and keeps every subset of all rows but one a basis of it, so repair
 //! cannot lose rank. The rows of lost neighbours take part too: the volume table knows them.
+//!
+//! A slot of a cross group keeps its row, because the other slots of that group fix it.
 
 use std::fmt;
 use std::str::FromStr;
 
-use clast_codec::{Matrix, Profile, draw_combination};
+use clast_codec::{Layout, LayoutKind, Matrix, Profile, draw_fresh_row};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -15,7 +17,10 @@ use serde::{Deserialize, Serialize};
 use super::Newcomer;
 use crate::{NodeId, SlotIndex, Topology, Transfer, Volume};
 
-/// Which lost rows are replaced by fresh random combinations.
+/// The number of rejected draws after which the rows are restored exactly.
+pub const MAX_DRAW_COUNT: u64 = 16;
+
+/// Which lost rows of a volume without cross groups are replaced by fresh random combinations.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum RepairMode {
@@ -78,6 +83,9 @@ impl From<&Transfer> for Target {
 /// for a critical volume whose certification takes too long. A slot that is only damaged also
 /// keeps its row, because its intact ranges can then be copied.
 ///
+/// About half of a grid's fresh rows are rejected. A grid therefore gets one at most, and no new one
+/// while several slots are unavailable, so that such a repair never waits for the certifier.
+///
 /// A fresh row depends only on the matrix, the slots and `draw_index`, so volumes with one history
 /// share one draw and one certification. Draw 0 keeps the rows of the transfers under way.
 pub fn draw_targets(
@@ -88,22 +96,39 @@ pub fn draw_targets(
     mode: Option<RepairMode>,
     draw_index: u64,
 ) -> Vec<Target> {
-    let mut matrix = Matrix::clone(&volume.matrix);
-    let mut targets = Vec::with_capacity(newcomers.len());
-    for &Newcomer { slot, node } in newcomers {
-        let index = slot.as_usize();
+    let layout = volume.get_layout(profile);
+    let find_transfer = |newcomer: &Newcomer| {
+        let mut transfers = volume.transfers.iter();
+        transfers.find(|transfer| (transfer.slot, transfer.node) == (newcomer.slot, newcomer.node))
+    };
+    let mut fresh = newcomers.to_vec();
+    fresh.retain(|newcomer| {
+        let index = newcomer.slot.as_usize();
         let current = &volume.slots[index];
         let is_only_damaged = current.is_available(topology) && !current.damaged.is_empty();
-        let is_fresh = mode
-            .is_some_and(|mode| mode == RepairMode::Fresh || matrix.unit_symbol(index).is_none());
-        if is_fresh && !is_only_damaged {
-            let transfer = volume
-                .transfers
-                .iter()
-                .find(|transfer| (transfer.slot, transfer.node) == (slot, node));
-            let row = match transfer {
+        let is_coded = volume.matrix.unit_symbol(index).is_none();
+        !is_only_damaged
+            && layout.cross_group_of(index).is_none()
+            && mode.is_some_and(|mode| mode == RepairMode::Fresh || is_coded)
+    });
+    if layout.kind() == LayoutKind::Grid {
+        let has_fresh_transfer = |newcomer: &Newcomer| {
+            find_transfer(newcomer)
+                .is_some_and(|transfer| transfer.row != volume.matrix.row(transfer.slot.as_usize()))
+        };
+        let may_draw = volume.find_unavailable_slots(topology).len() <= 1;
+        fresh.retain(|newcomer| may_draw || (draw_index == 0 && has_fresh_transfer(newcomer)));
+        fresh.sort_by_key(|newcomer| !has_fresh_transfer(newcomer));
+        fresh.truncate(1);
+    }
+    let mut matrix = Matrix::clone(&volume.matrix);
+    let mut targets = Vec::with_capacity(newcomers.len());
+    for newcomer @ &Newcomer { slot, node } in newcomers {
+        let index = slot.as_usize();
+        if fresh.contains(newcomer) {
+            let row = match find_transfer(newcomer) {
                 Some(transfer) if draw_index == 0 => transfer.row.clone(),
-                _ => draw_fresh_row(profile, &matrix, slot, draw_index),
+                _ => draw_seeded_row(layout, &matrix, slot, draw_index),
             };
             matrix.set_row(index, &row);
         }
@@ -116,19 +141,14 @@ pub fn draw_targets(
     targets
 }
 
-fn draw_fresh_row(profile: Profile, matrix: &Matrix, slot: SlotIndex, draw_index: u64) -> Vec<u8> {
+fn draw_seeded_row(layout: Layout, matrix: &Matrix, slot: SlotIndex, draw_index: u64) -> Vec<u8> {
     let seed = blake3::Hasher::new_derive_key("clast repair row v1")
         .update(matrix.as_bytes())
         .update(&slot.0.to_le_bytes())
         .update(&draw_index.to_le_bytes())
         .finalize();
-    let neighbour_rows: Vec<_> = profile
-        .group_layout()
-        .group_slots(profile.group_layout().group_of(slot.as_usize()))
-        .filter(|&index| index != slot.as_usize())
-        .map(|index| matrix.row(index))
-        .collect();
-    draw_combination(&neighbour_rows, &mut ChaCha8Rng::from_seed(seed.into()))
+    let rng = &mut ChaCha8Rng::from_seed(seed.into());
+    draw_fresh_row(layout, matrix, slot.as_usize(), rng)
 }
 
 /// Returns `matrix` with the rows of `targets` in their slots.

@@ -1,6 +1,7 @@
 //! Plans are checked by executing them on coefficient rows.
 
 mod delays;
+mod grid;
 mod partial;
 mod resumption;
 
@@ -9,7 +10,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use clast_codec::{Matrix, Profile, certify, combine_rows, draw_certified_matrix};
+use clast_codec::{Layout, Matrix, Profile, certify, combine_rows, draw_certified_matrix};
 use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -46,17 +47,18 @@ struct Cluster {
 impl Cluster {
     fn new(spare_count_per_site: usize) -> Self {
         Self::with_matrix(
-            Profile::DEFAULT,
+            Profile::DEFAULT.group_layout(),
             DEFAULT_MATRIX.clone(),
             spare_count_per_site,
         )
     }
 
-    fn with_matrix(profile: Profile, matrix: Matrix, spare_count_per_site: usize) -> Self {
-        let slots = (0..profile.group_layout().slot_count() as u32)
-            .map(|index| Slot::new(NodeId(index), Generation(1)));
+    fn with_matrix(layout: Layout, matrix: Matrix, spare_count_per_site: usize) -> Self {
+        let profile = layout.profile();
+        let slots =
+            (0..layout.slot_count() as u32).map(|index| Slot::new(NodeId(index), Generation(1)));
         let mut volume = Volume::new(VolumeId(1), Arc::new(matrix), slots.collect());
-        volume.committed_length = VOLUME_LENGTH;
+        (volume.layout, volume.committed_length) = (layout.kind(), VOLUME_LENGTH);
         let mut cluster = Self {
             profile,
             topology: Topology::default(),
@@ -64,8 +66,8 @@ impl Cluster {
             constraints: ChainConstraints::default(),
             rng: ChaCha8Rng::seed_from_u64(2),
         };
-        for slot in 0..profile.group_layout().slot_count() {
-            cluster.add_node(profile.group_layout().group_of(slot));
+        for slot in 0..layout.slot_count() {
+            cluster.add_node(layout.group_of(slot));
         }
         for index in 0..spare_count_per_site * profile.group_count() {
             cluster.add_node(index % profile.group_count());
@@ -207,7 +209,7 @@ impl Cluster {
             self.volume.slots[target.slot.as_usize()] = Slot::new(target.node, Generation(2));
         }
         let holders: BTreeSet<_> = self.volume.slots.iter().map(|slot| slot.node).collect();
-        assert_eq!(holders.len(), self.profile.group_layout().slot_count());
+        assert_eq!(holders.len(), self.volume.slots.len());
     }
 
     fn count_site_slots(&self, site: u16) -> usize {
@@ -498,7 +500,7 @@ fn churn_keeps_every_matrix_certified_in_both_modes() {
     for mode in [RepairMode::Systematic, RepairMode::Fresh] {
         let mut rng = ChaCha8Rng::seed_from_u64(4);
         let mut cluster = Cluster::with_matrix(
-            profile,
+            profile.group_layout(),
             draw_certified_matrix(profile.group_layout(), &mut rng),
             0,
         );

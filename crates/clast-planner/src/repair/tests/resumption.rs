@@ -8,7 +8,7 @@ fn a_transfer_that_began_without_a_site_limit_is_not_resumed_beyond_it() {
         Profile::SMALL.group_layout(),
         &mut ChaCha8Rng::seed_from_u64(1),
     );
-    let mut cluster = Cluster::with_matrix(Profile::SMALL, matrix, 0);
+    let mut cluster = Cluster::with_matrix(Profile::SMALL.group_layout(), matrix, 0);
     let (slot, foreign_node, local_node) = (SlotIndex(0), cluster.add_node(1), cluster.add_node(0));
     cluster.fail_holders([0]);
     cluster.volume.transfers.push(Transfer {
