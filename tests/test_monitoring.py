@@ -60,6 +60,9 @@ def test_gateway_and_nodes_count_a_read(small_cluster):
     metrics = fetch_metrics(small_cluster)
     assert metrics["clast_read_requests_total"] == 1
     assert metrics["clast_read_first_byte_seconds_count"] == 1
+    assert metrics["clast_read_manifest_seconds_count"] == 1
+    assert sum_series(metrics, 'clast_read_fetches_total.*"direct"') == 1
+    assert sum_series(metrics, 'clast_read_fetch_seconds_total.*"link"') > 0
     assert metrics["clast_read_served_bytes_total"] == OBJECT_SIZE
     assert metrics["clast_read_cross_site_bytes_total"] > 0
     assert sum_series(metrics, "clast_node_ready") == 9

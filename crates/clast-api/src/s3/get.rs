@@ -1,6 +1,7 @@
 //! GetObject and HeadObject.
 
 use std::ops::Range;
+use std::time::Instant;
 
 use clast_gateway::Gateway;
 use clast_metadata::Manifest;
@@ -25,7 +26,9 @@ pub(super) async fn get_object(
     request: S3Request<dto::GetObjectInput>,
 ) -> S3Result<S3Response<dto::GetObjectOutput>> {
     let input = &request.input;
+    let start_time = Instant::now();
     let manifest = require_manifest(gateway, &input.bucket, &input.key).await?;
+    (gateway.reader().metrics().manifest_latencies).observe(start_time.elapsed().as_secs_f64());
     let (range, mut headers) =
         prepare_response(&request, &manifest, input.range, input.part_number)?;
     let metadata = Some(select_user_metadata(&manifest, &mut headers));

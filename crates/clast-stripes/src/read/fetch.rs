@@ -9,6 +9,7 @@ use clast_planner::VolumeId;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::damage::DamageReporter;
 use clast_runtime::peers::PeerHealth;
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use prometheus_client::registry::Registry;
 use tokio::time::{Instant, timeout};
@@ -210,10 +211,12 @@ impl Fetcher {
             volume,
             window,
             awaited_connections: Default::default(),
+            last_response: Default::default(),
         };
+        let start_time = Instant::now();
         let attempt = Attempt::new(&source, window, origin, &self.budget, &self.metrics);
         let get_progress_time = || source.get_progress_time();
-        let fetch = attempt.fetch_symbols();
+        let fetch = (attempt.fetch_symbols()).inspect_ok(|_| source.record_fetch(start_time));
         let fetch = run_while_progressing(deadline, FETCH_TIMEOUT, get_progress_time, fetch);
         let max_duration = match origin {
             ReadOrigin::NewRequest => FIRST_BYTES_TIMEOUT,

@@ -9,6 +9,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 
+use super::timing::FetchTimes;
 use super::{ReadError, ReadStream};
 
 const MAX_LATENCY_MICROSECONDS: u64 = 600_000_000;
@@ -42,6 +43,8 @@ pub struct ReadMetrics {
     latencies: Histogram,
     /// In microseconds, since the last call of `take_latencies`.
     recent_latencies: Mutex<hdrhistogram::Histogram<u32>>,
+    pub(super) fetch_times: FetchTimes,
+    pub manifest_latencies: Histogram,
     pub requests: Counter,
     pub failures: Counter,
     pub served_bytes: Counter,
@@ -68,6 +71,9 @@ impl ReadMetrics {
         let help = "Time until the first bytes of a read were verified";
         registry.register("first_byte_seconds", help, latencies.clone());
         let recent_latencies = hdrhistogram::Histogram::new_with_max(MAX_LATENCY_MICROSECONDS, 2);
+        let manifest_latencies = Histogram::new(exponential_buckets(1e-3, 2.0, 13));
+        let help = "Time for which a GetObject request waited for its manifest";
+        registry.register("manifest_seconds", help, manifest_latencies.clone());
         let runs = Family::<[(&str, &str); 1], Counter>::default();
         registry.register(
             "fetched_runs",
@@ -78,6 +84,8 @@ impl ReadMetrics {
             fetched_runs: CAUSE_LABELS.map(|label| runs.get_or_create(&[("cause", label)]).clone()),
             latencies,
             recent_latencies: Mutex::new(recent_latencies.expect("the bounds are valid")),
+            fetch_times: FetchTimes::register_in(registry),
+            manifest_latencies,
             requests: registry.add_metric("requests", "Reads of a byte range"),
             failures: registry
                 .add_metric("failures", "Reads that were refused or ended with an error"),

@@ -41,6 +41,7 @@ mod shedding;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod timing;
 mod window;
 
 use std::{ops::Range, pin::Pin, sync::Arc, time::Instant};

@@ -128,6 +128,14 @@ impl Combiners for RecordSource<'_> {
             Ok((results, bytes)) => {
                 tracing::trace!(node = combiner.name, length = bytes.len(),
                     latency = ?start_time.elapsed(), ?results, "received sums");
+                let slowest_report = (results.iter().flatten().copied())
+                    .max_by_key(|report| report.queue_delay.saturating_add(report.service_time));
+                self.time_response(
+                    request.combiner_slot,
+                    true,
+                    start_time,
+                    slowest_report.unwrap_or_default(),
+                );
                 self.count_response(combiner, bytes.len() as u64);
                 let omitted_slots = self.record_source_results(open_requests, results);
                 if bytes.len() == request.compute_length(self.window) {

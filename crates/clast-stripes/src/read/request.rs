@@ -6,7 +6,7 @@ use bytes::Bytes;
 use clast_codec::{Layout, Matrix};
 use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Topology, Volume, read::SlotStatus};
 use clast_protocol::record::Record;
-use clast_protocol::{IoClass, Read, SlotError};
+use clast_protocol::{IoClass, IoReport, Read, SlotError};
 use clast_rpc::{CallError, Client, ConnectionMonitor, Method, Payload, Peer, TransportError};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use clast_runtime::damage::{DamageReport, DamageReporter};
@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use super::holders::{Holders, Lateness, RequestError, RequestResult};
 use super::metrics::ReadMetrics;
 use super::shedding::CONGESTION_THRESHOLD;
+use super::timing::ResponseTiming;
 use super::window::Window;
 use crate::progress::MAX_TRANSFER_DURATION;
 
@@ -62,6 +63,7 @@ pub(super) struct RecordSource<'a> {
     pub window: Window<'a>,
     /// The connection of each request, until that has ended.
     pub awaited_connections: Mutex<Vec<ConnectionMonitor>>,
+    pub last_response: Mutex<Option<ResponseTiming>>,
 }
 
 impl RecordSource<'_> {
@@ -118,6 +120,39 @@ impl RecordSource<'_> {
     pub(super) fn is_in_other_site(&self, holder: &Node) -> bool {
         let own_site = &self.cluster.bundle.identity().site;
         self.topology.get_site_name(holder.site) != Some(own_site)
+    }
+
+    /// Notes the response of `slot` to a request at `start_time`, which is a run unless `is_sum`.
+    pub(super) fn time_response(
+        &self,
+        slot: usize,
+        is_sum: bool,
+        start_time: Instant,
+        report: IoReport,
+    ) {
+        let is_needed = |symbol: usize| {
+            self.window
+                .reads
+                .iter()
+                .any(|read| read.symbols & 1 << symbol != 0)
+        };
+        *self.last_response.lock() = Some(ResponseTiming {
+            slot,
+            is_direct: !is_sum && self.volume.matrix.unit_symbol(slot).is_some_and(is_needed),
+            start_time,
+            end_time: Instant::now(),
+            report,
+        });
+    }
+
+    /// Records the phases of a fetch that began at `start_time` and has just succeeded.
+    pub(super) fn record_fetch(&self, start_time: Instant) {
+        if let Some(response) = *self.last_response.lock()
+            && let Some(holder) = self.get_holder(response.slot)
+            && let Some(site) = self.topology.get_site_name(holder.site)
+        {
+            (self.metrics.fetch_times).record_fetch(start_time, &response, &holder.name, site);
+        }
     }
 
     pub(super) fn count_response(&self, holder: &Node, byte_count: u64) {
@@ -195,6 +230,7 @@ impl Holders for RecordSource<'_> {
             Ok((report, bytes)) if bytes.len() as u64 == request.length => {
                 tracing::trace!(node = holder.name, length = request.length,
                     latency = ?start_time.elapsed(), ?report, "received a run");
+                self.time_response(slot, false, start_time, report);
                 open_request.record_report(report);
                 let transfer = Transfer {
                     start_time,
