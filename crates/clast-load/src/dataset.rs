@@ -61,9 +61,13 @@ impl Dataset {
         Content::new(self.seed).derive_child(index)
     }
 
-    /// Uploads the objects that do not exist yet.
-    pub async fn store_objects(&self, target: &Target) -> anyhow::Result<()> {
-        stream::iter((0..self.object_count).map(Ok))
+    /// Uploads those of the objects at `indices` that do not exist yet.
+    pub async fn store_objects(
+        &self,
+        target: &Target,
+        indices: impl Iterator<Item = u64>,
+    ) -> anyhow::Result<()> {
+        stream::iter(indices.map(Ok))
             .try_for_each_concurrent(target.get_untimed_concurrency(), |index| async move {
                 let client = target.get_client(index);
                 match client

@@ -117,6 +117,7 @@ impl ReadLoad {
             let read_size = range.end - range.start;
             let state = state.clone();
             tokio::spawn(async move {
+                state.recorder.lock().record_start(scheduled_time);
                 let read = state
                     .dataset
                     .check_range(state.target.get_client(request_index), object_index, range)

@@ -18,6 +18,7 @@ const FAILURE_LATENCY: u64 = 1 << 36;
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub struct LatencyReport {
     pub p50_ms: Option<f64>,
+    pub p90_ms: Option<f64>,
     pub p99_ms: Option<f64>,
     pub p999_ms: Option<f64>,
     pub max_ms: Option<f64>,
@@ -33,6 +34,9 @@ pub struct OperationReport {
     pub first_error: Option<String>,
     /// The time until the failed requests ended, if there were any.
     pub failure_latency: Option<LatencyReport>,
+    /// The time from the scheduled to the actual start of a request, which is part of `latency`. It
+    /// is high if the limit on requests in flight or this machine's processors held back the load.
+    pub start_delay: LatencyReport,
     pub elapsed_seconds: f64,
     pub requests_per_second: f64,
     pub megabytes_per_second: f64,
@@ -53,6 +57,8 @@ pub(crate) struct Recorder {
     histograms: Vec<Histogram<u32>>,
     /// The latencies of the failed requests, in microseconds.
     failure_histogram: Histogram<u32>,
+    /// In microseconds.
+    start_delay_histogram: Histogram<u32>,
     /// The sum of the sizes of the successful requests.
     byte_count: u64,
     errors: BTreeMap<String, u64>,
@@ -65,10 +71,16 @@ impl Recorder {
             start,
             histograms: vec![create_histogram()],
             failure_histogram: create_histogram(),
+            start_delay_histogram: create_histogram(),
             byte_count: 0,
             errors: BTreeMap::new(),
             first_error: None,
         }
+    }
+
+    /// Records that the request for `scheduled_time` starts now.
+    pub fn record_start(&mut self, scheduled_time: Instant) {
+        self.start_delay_histogram += scheduled_time.elapsed().as_micros() as u64;
     }
 
     /// `result` has the size of a successful request.
@@ -121,6 +133,7 @@ impl Recorder {
             first_error: self.first_error.clone(),
             failure_latency: (failure_count > 0)
                 .then(|| compute_quantiles(&self.failure_histogram)),
+            start_delay: compute_quantiles(&self.start_delay_histogram),
             elapsed_seconds,
             requests_per_second: success_count as f64 / elapsed_seconds,
             megabytes_per_second: self.byte_count as f64 / elapsed_seconds / 1e6,
@@ -164,10 +177,11 @@ fn list_buckets(histogram: &Histogram<u32>) -> Vec<(Option<f64>, u32)> {
 }
 
 fn compute_quantiles(histogram: &Histogram<u32>) -> LatencyReport {
-    let [p50_ms, p99_ms, p999_ms, max_ms] = [0.5, 0.99, 0.999, 1.0]
+    let [p50_ms, p90_ms, p99_ms, p999_ms, max_ms] = [0.5, 0.9, 0.99, 0.999, 1.0]
         .map(|quantile| convert_to_milliseconds(histogram.value_at_quantile(quantile)));
     LatencyReport {
         p50_ms,
+        p90_ms,
         p99_ms,
         p999_ms,
         max_ms,

@@ -102,6 +102,7 @@ async fn run_writer(state: Arc<SharedState>, mut buffer: Bytes) -> Vec<u64> {
         if scheduled_time > Instant::now() {
             tokio::time::sleep_until(scheduled_time).await;
         }
+        state.recorder.lock().record_start(scheduled_time);
         let result = dataset
             .write_object(state.target.get_client(index), index, &mut buffer)
             .await;

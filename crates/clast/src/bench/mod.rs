@@ -5,6 +5,7 @@ mod report;
 
 use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
@@ -14,7 +15,7 @@ use clast_load::{
     Burst, Dataset, KeyDistribution, LoadReport, RangeSelection, ReadLoad, Target, Workload,
     WriteLoad, run_workload,
 };
-use humantime::Duration;
+use humantime::{Duration, Timestamp};
 
 use crate::output::ReportArguments;
 use outage::OutageArguments;
@@ -59,6 +60,15 @@ pub struct BenchArguments {
     /// Seed of the read dataset. Objects that an earlier run stored are reused
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Seed of another dataset, which the warm-up reads so that the measured keys stay uncached
+    #[arg(long, value_name = "SEED")]
+    warmup_seed: Option<u64>,
+    /// Do not look up and store the objects first
+    #[arg(long)]
+    assume_stored: bool,
+    /// Store only every COUNT-th object from INDEX on, so that several machines can share that work
+    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1", value_parser = parse_share, conflicts_with = "assume_stored")]
+    store_share: (u64, usize),
     /// Size of each read
     #[arg(long, value_name = "SIZE", default_value = "4MiB")]
     read_size: ByteSize,
@@ -96,7 +106,7 @@ pub struct BenchArguments {
         requires = "burst_rate"
     )]
     burst_duration: Duration,
-    /// Limit on reads in flight [default: 32, or 300 with --rate]
+    /// Limit on reads in flight [default: 32, or no limit with --rate]
     #[arg(long, value_name = "COUNT")]
     concurrency: Option<NonZeroU32>,
     /// Ingest during the reads, in MB/s
@@ -114,6 +124,9 @@ pub struct BenchArguments {
     /// Duration of the unmeasured reads and ingest before them
     #[arg(long, value_name = "DURATION", default_value = "2s")]
     warmup: Duration,
+    /// Start the measurement at this time, such as 2027-01-10T12:00:00Z, together with other machines
+    #[arg(long, value_name = "TIME")]
+    start_at: Option<Timestamp>,
     /// Time after which a request counts as failed
     #[arg(long, value_name = "DURATION", default_value = "60s")]
     timeout: Duration,
@@ -150,6 +163,13 @@ fn parse_part_size(text: &str) -> anyhow::Result<NonZeroUsize> {
     Ok(usize::try_from(size.0)?.try_into()?)
 }
 
+fn parse_share(text: &str) -> anyhow::Result<(u64, usize)> {
+    let (index, count) = text.split_once('/').context("expected INDEX/COUNT")?;
+    let (index, count) = (index.parse()?, count.parse()?);
+    ensure!(index < count as u64, "expected an INDEX below {count}");
+    Ok((index, count))
+}
+
 impl BenchArguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let workload = self.build_workload()?;
@@ -159,11 +179,15 @@ impl BenchArguments {
             .plan_outage(&self.report.connection, workload.duration)?;
         target.clients[0].create_bucket(&self.bucket).await?;
         if let Some(reads) = &workload.reads {
-            reads.dataset.store_objects(&target).await?;
+            self.store_dataset(&reads.dataset, &target).await?;
             let mut warmup = workload.clone();
             warmup.duration = self.warmup.into();
             if let Some(reads) = &mut warmup.reads {
                 reads.burst = None;
+                if let Some(seed) = self.warmup_seed {
+                    reads.dataset.seed = seed;
+                    self.store_dataset(&reads.dataset, &target).await?;
+                }
             }
             if let Some(writes) = &mut warmup.writes {
                 writes.dataset.seed = rand::random();
@@ -173,6 +197,12 @@ impl BenchArguments {
                 wrong_bytes == 0,
                 "the warm-up read {wrong_bytes} wrong bytes"
             );
+        }
+        if let Some(start_time) = &self.start_at {
+            let delay = (start_time.duration_since(SystemTime::now())).with_context(|| {
+                format!("--start-at {start_time} passed before the warm-up ended")
+            })?;
+            tokio::time::sleep(delay).await;
         }
         let outage_report = async {
             match &outage {
@@ -195,6 +225,15 @@ impl BenchArguments {
             "{wrong_bytes} wrong bytes and {lost_file_count} lost files"
         );
         Ok(())
+    }
+
+    async fn store_dataset(&self, dataset: &Dataset, target: &Target) -> anyhow::Result<()> {
+        if self.assume_stored {
+            return Ok(());
+        }
+        let (first_index, step) = self.store_share;
+        let indices = (first_index..dataset.object_count).step_by(step);
+        dataset.store_objects(target, indices).await
     }
 
     fn print_phase(&self, message: &str) {
@@ -303,9 +342,10 @@ impl BenchArguments {
                 period: *self.burst_after..self.burst_after.saturating_add(*self.burst_duration),
                 rate,
             }),
-            concurrency: self
-                .concurrency
-                .map_or(if self.rate.is_some() { 300 } else { 32 }, NonZeroU32::get),
+            concurrency: self.concurrency.map_or(
+                if self.rate.is_some() { u32::MAX } else { 32 },
+                NonZeroU32::get,
+            ),
         };
         Ok(Workload {
             reads: Some(reads),

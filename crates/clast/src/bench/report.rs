@@ -85,6 +85,11 @@ fn write_operations(
         format_latency(&report.worst_window),
         report.worst_window_start_seconds
     )?;
+    writeln!(
+        output,
+        "  started after\t{}",
+        format_latency(&report.start_delay)
+    )?;
     if let Some(latency) = &report.failure_latency {
         writeln!(output, "  failed after\t{}", format_latency(latency))?;
     }
@@ -102,6 +107,7 @@ fn write_operations(
 fn format_latency(latency: &LatencyReport) -> String {
     [
         ("p50", latency.p50_ms),
+        ("p90", latency.p90_ms),
         ("p99", latency.p99_ms),
         ("p99.9", latency.p999_ms),
         ("max", latency.max_ms),

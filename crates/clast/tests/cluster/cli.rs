@@ -129,6 +129,32 @@ fn bench_checks_reads_and_ingest_through_an_outage() {
     assert_eq!(report["outage"]["killed_nodes"][0], "node-0");
 }
 
+#[test]
+fn bench_stores_its_share_and_reports_reads_that_it_held_back() {
+    let cluster = TestCluster::start_small(PROGRAM, &["--nodes", "9"]);
+    let run_bench = |options: &str| {
+        let command = format!(
+            "bench --object-count 2 --object-size 1MiB --whole-objects --warmup 0s {options}"
+        );
+        run_json(&cluster, &command.split_whitespace().collect::<Vec<_>>())["reads"].take()
+    };
+    let measure_reads =
+        || run_bench("--assume-stored --rate 100000 --duration 2ms --concurrency 1");
+    run_bench("--store-share 1/2 --duration 0s");
+    let reads = measure_reads();
+    assert!(reads["success_count"].as_u64() > Some(0), "{reads}");
+    assert!(reads["errors"]["NoSuchKey"].as_u64() > Some(0), "{reads}");
+    run_bench("--store-share 0/2 --duration 0s");
+    let reads = measure_reads();
+    assert_eq!(reads["failure_count"], 0, "{reads}");
+    // All reads were due at once, so each waited for those before it.
+    let get_median = |name: &str| reads[name]["p50_ms"].as_f64().unwrap();
+    assert!(
+        get_median("start_delay") > get_median("latency") / 2.0,
+        "{reads}"
+    );
+}
+
 #[tokio::test]
 async fn bench_uploads_in_parts_and_reads_whole_objects_in_a_burst() {
     let cluster = TestCluster::start_small(PROGRAM, &["--nodes", "9"]);
