@@ -71,6 +71,9 @@ class System:
         environment = os.environ | self.environment
         return subprocess.check_output([self.program, *arguments], env=environment, text=True)
 
+    def list_volumes(self) -> Any:
+        return json.loads(self.run_command("volume", "list", "--json"))
+
     def run_bench(self, options: str) -> Any:
         output = self.run_command("bench", "--json", *self.bench_options, *options.split())
         return json.loads(output)

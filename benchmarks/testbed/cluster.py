@@ -6,21 +6,25 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import threading
 import tomllib
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from systems import Clast, wait_until
 
+from testbed.clock import Clock
 from testbed.emulators import (
     CLIENT_NETWORK,
     SITE_NUMBERS,
     WAN_NETWORK,
     Disks,
     Links,
+    configure_routes,
     start_network,
     start_process,
 )
@@ -37,6 +41,7 @@ class ClusterConfig:
     program: Path
     load_generator: Path
     node_count: int = 60
+    disks_per_node: int = 1
     gateway_count: int = 6
     catalog_shard_count: int = 2
     links: Links = field(default_factory=Links)
@@ -44,7 +49,11 @@ class ClusterConfig:
     gateway_settings: dict[str, str] = field(default_factory=dict)
     gateway_options: Sequence[str] = ()
     node_options: Sequence[str] = ()
-    max_stripe_depth: int | None = None
+    # Of `clast cluster init`, and of a `clast cluster set` before any data is stored.
+    init_options: Sequence[str] = ()
+    set_options: Sequence[str] = ()
+    time_dilation: float = 1
+    stall_fraction: float = 0
     log_directory: Path | None = None
 
 
@@ -69,9 +78,15 @@ class Testbed(Clast):
         self.config = config
         self.authority_directory = directory / "authority"
         self.servers: dict[str, subprocess.Popen[bytes]] = {}
+        self.failed_nodes: set[str] = set()
+        self.failure_lock = threading.Lock()
+        self.disk_names: list[str] = []
+        self.clock = Clock(config.time_dilation, partial(configure_routes, config.links))
         self.link_emulator = start_network(stack, config.links)
         self.disks = Disks(stack, directory)
-        self.run_authority("init", f"--catalog-shards={config.catalog_shard_count}")
+        self.run_authority(
+            "init", f"--catalog-shards={config.catalog_shard_count}", *config.init_options
+        )
         key = tomllib.loads((self.authority_directory / "admin-key.toml").read_text())
         description = {
             "access_key": key["access_key"],
@@ -109,18 +124,16 @@ class Testbed(Clast):
         return {"name": name, "site": site, "pid": self.servers[name].pid}
 
     def start_node(self, index: int) -> dict[str, Any]:
-        directory = self.directory / f"data/node-{index}"
-        disk = self.disks.mount_directory / directory.name
-        disk.mkdir()
-        directory.mkdir(parents=True)
-        (directory / "volumes").symlink_to(disk)
+        names = [f"node-{index}-disk-{number}" for number in range(self.config.disks_per_node)]
+        directories = [self.disks.create_data_directory(name) for name in names]
+        self.disk_names += names
         site_number, port_offset = locate_server(index)
         address = f"{WAN_NETWORK}.{site_number}:{NODE_PORT + port_offset}"
-        options = [f"--listen={address}", f"--data-directories={directory}"]
+        options = [f"--listen={address}", f"--data-directories={','.join(map(str, directories))}"]
         entry = self.start_server(
             "node", index, [*options, *self.config.node_options], {"threads": "1"}
         )
-        return entry | {"address": address, "data_directory": str(directory)}
+        return entry | {"address": address, "data_directory": str(directories[0])}
 
     def start_gateway(self, index: int) -> dict[str, Any]:
         site_number, port_offset = locate_server(index)
@@ -173,9 +186,6 @@ class Testbed(Clast):
         nodes = self.load_cluster_file()["nodes"]
         return [node["name"] for node in nodes if site in (None, node["site"])]
 
-    def list_volumes(self) -> Any:
-        return json.loads(self.run_command("volume", "list", "--json"))
-
     def build_client_environment(self) -> dict[str, str]:
         """Return an environment that points `clast` and S3 clients at this cluster."""
         description = self.load_cluster_file()
@@ -209,6 +219,6 @@ def start_testbed(parent_directory: Path, config: ClusterConfig) -> Iterator[Tes
             stack.callback(copy_logs, Path(directory), config.log_directory)
         testbed = Testbed(stack, Path(directory), config)
         wait_until("all nodes and gateways are ready", testbed.is_ready)
-        if config.max_stripe_depth:
-            testbed.run_command("cluster", "set", f"--max-stripe-depth={config.max_stripe_depth}")
+        if config.set_options:
+            testbed.run_command("cluster", "set", *config.set_options)
         yield testbed

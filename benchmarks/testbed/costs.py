@@ -10,6 +10,7 @@ from systems import sum_cpu_seconds
 
 from testbed.cluster import Testbed
 from testbed.emulators import Counters, read_cross_site_bytes
+from testbed.machine import ThreadTimes, compare_thread_times, read_thread_times
 
 Figures = dict[str, Any]
 
@@ -24,6 +25,8 @@ class Sample:
     cpu_ticks: Counters
     disks: dict[str, Counters]
     cross_site_bytes: int
+    time_dilation: float
+    threads: dict[str, ThreadTimes]
 
 
 def read_cpu_ticks() -> Counters:
@@ -47,8 +50,10 @@ def take_sample(testbed: Testbed) -> Sample:
             "link": sum_cpu_seconds([testbed.link_emulator.pid]),
         },
         cpu_ticks=read_cpu_ticks(),
-        disks={name: counters.get(name, {}) for name in testbed.list_node_names()},
+        disks={name: counters.get(name, {}) for name in testbed.disk_names},
         cross_site_bytes=read_cross_site_bytes(),
+        time_dilation=testbed.clock.factor,
+        threads=read_thread_times() if testbed.clock.factor > 1 else {},
     )
 
 
@@ -87,4 +92,5 @@ def compute_costs(start: Sample, end: Sample, unit: str, unit_count: float) -> F
             f"{name}_emulator_cores": (value - start.emulator_cpu_seconds[name]) / seconds
             for name, value in end.emulator_cpu_seconds.items()
         },
+        **compare_thread_times(start.threads, end.threads, seconds, end.time_dilation),
     }

@@ -22,6 +22,8 @@ CLIENT_NETWORK = "198.51.100"
 SYSCTL_PATH = SOURCE_DIRECTORY.parents[1] / "deploy/sysctl.d/60-clast.conf"
 # Keeps TCP's bursts at 64 KiB on long links, because the emulator's cost is per burst.
 EMULATOR_SYSCTL = "net.ipv4.tcp_tso_rtt_log=20"
+MIN_RETRANSMISSION_TIMEOUT_MS = 200
+DEVICE_NETWORKS = {"wan0": WAN_NETWORK, "eth0": CLIENT_NETWORK}
 Counters = dict[str, float]
 
 
@@ -32,6 +34,10 @@ class Links:
     site_mbit: float = 10_000
     congestion_control: str = "cubic"
     has_sysctl_file: bool = True
+    # These apply from the first measurement on.
+    slow_site_ms: float = 0
+    slow_node_count: int = 0
+    slow_node_mbit: float = 100
 
 
 def start_process(stack: ExitStack, *command: object, **options: Any) -> subprocess.Popen[Any]:
@@ -64,7 +70,12 @@ def start_network(stack: ExitStack, links: Links) -> subprocess.Popen[bytes]:
         run_ip(f"netns add site-{number}")
     arguments = [len(SITE_NUMBERS), links.round_trip_ms, links.loss_percent, links.site_mbit]
     wan = start_process(
-        stack, get_emulator_path("wan"), "site-", *arguments, stdout=subprocess.PIPE
+        stack,
+        get_emulator_path("wan"),
+        "site-",
+        *arguments,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
     )
     if not (wan.stdout and wan.stdout.readline()):
         raise SystemExit("error: the link emulator did not start")
@@ -79,12 +90,20 @@ def start_network(stack: ExitStack, links: Links) -> subprocess.Popen[bytes]:
         subprocess.run([*sysctl, "--ignore", EMULATOR_SYSCTL], check=True)
         if links.has_sysctl_file:
             subprocess.run([*sysctl, f"--load={SYSCTL_PATH}"], check=True)
-        for device, network in [("wan0", WAN_NETWORK), ("eth0", CLIENT_NETWORK)]:
+        for device, network in DEVICE_NETWORKS.items():
             run_ip(f"-n {site} address add {network}.{number}/24 dev {device}")
             run_ip(f"-n {site} link set {device} up txqueuelen 10000")
-            route = f"{network}.0/24 dev {device} congctl {links.congestion_control}"
-            run_ip(f"-n {site} route replace {route}")
+    configure_routes(links, 1)
     return wan
+
+
+def configure_routes(links: Links, time_dilation: float) -> None:
+    """Scale TCP's retransmission timeout, because the kernel's clock is not slowed."""
+    timeout = f"rto_min {MIN_RETRANSMISSION_TIMEOUT_MS * time_dilation:.0f}ms"
+    for number in SITE_NUMBERS:
+        for device, network in DEVICE_NETWORKS.items():
+            route = f"{network}.0/24 dev {device} congctl {links.congestion_control} {timeout}"
+            run_ip(f"-n site-{number} route replace {route}")
 
 
 def read_cross_site_bytes() -> int:
@@ -106,6 +125,14 @@ class Disks:
         self.process = start_process(stack, get_emulator_path("hdd"), *paths, self.counter_path)
         wait_until("the disks are mounted", self.is_mounted)
         stack.callback(unmount_directory, self.mount_directory)
+
+    def create_data_directory(self, name: str) -> Path:
+        """Return a node's data directory, whose slot files are on the new disk `name`."""
+        directory = self.mount_directory.with_name("data") / name
+        directory.mkdir(parents=True)
+        (self.mount_directory / name).mkdir()
+        (directory / "volumes").symlink_to(self.mount_directory / name)
+        return directory
 
     def is_mounted(self) -> bool:
         if (status := self.process.poll()) is not None:

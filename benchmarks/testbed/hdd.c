@@ -16,11 +16,14 @@
 #include <math.h>
 #include <pthread.h>
 #include <signal.h>
+#include <stddef.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/resource.h>
 #include <unistd.h>
+
+#include "packing.h"
 
 // A 7,200 rpm disk: 8 ms per seek, falling to 5 ms as a queue of 16 allows reordering.
 static const double IDLE_SEEK_SECONDS = 0.008, QUEUED_SEEK_SECONDS = 0.005, SYNC_SECONDS = 0.008;
@@ -131,7 +134,8 @@ static void start_workers(void) {
 static int hdd_create(const char *path, mode_t mode, struct fuse_file_info *info) {
     static pthread_once_t once = PTHREAD_ONCE_INIT;
     pthread_once(&once, start_workers);
-    int fd = open(RELATIVE(path), info->flags & ~(O_DIRECT | O_SYNC), mode);
+    // Packing reads and writes at offsets of its own.
+    int fd = open(RELATIVE(path), (info->flags & ~(O_DIRECT | O_SYNC | O_APPEND | O_ACCMODE)) | O_RDWR, mode);
     if (fd < 0) return -errno;
     struct stat status;
     fstat(fd, &status);
@@ -152,12 +156,12 @@ static int hdd_read(UNUSED const char *path, char *buffer, size_t length, off_t 
     if (fstat(HANDLE(info)->fd, &status)) return -errno;
     if (offset < status.st_size) wait_for_disk(HANDLE(info), READ, offset, fmin(length, status.st_size - offset));
     // After the delay, so that the reply copies `buffer` from the CPU's cache.
-    return to_status(pread(HANDLE(info)->fd, buffer, length, offset));
+    return to_status(read_packed(HANDLE(info)->fd, HANDLE(info)->inode, buffer, length, offset));
 }
 static int hdd_write(UNUSED const char *path, const char *buffer, size_t length, off_t offset,
                      struct fuse_file_info *info) {
     wait_for_disk(HANDLE(info), WRITE, offset, length);
-    return to_status(pwrite(HANDLE(info)->fd, buffer, length, offset));
+    return to_status(write_packed(HANDLE(info)->fd, HANDLE(info)->inode, buffer, length, offset));
 }
 // Charges the time of a sync only: the backing file is not synced, so this is no durability test.
 static int hdd_fsync(UNUSED const char *path, UNUSED int is_data_only, struct fuse_file_info *info) {
@@ -168,10 +172,16 @@ static int hdd_getattr(const char *path, struct stat *status, struct fuse_file_i
     return to_status(info ? fstat(HANDLE(info)->fd, status) : lstat(RELATIVE(path), status));
 }
 static int hdd_truncate(const char *path, off_t length, struct fuse_file_info *info) {
-    return to_status(info ? ftruncate(HANDLE(info)->fd, length) : truncate(RELATIVE(path), length));
+    if (info) return to_status(truncate_packed(HANDLE(info)->fd, HANDLE(info)->inode, length));
+    struct fuse_file_info opened = {0};
+    int status = hdd_open(path, &opened);
+    if (status) return status;
+    status = hdd_truncate(path, length, &opened);
+    hdd_release(path, &opened);
+    return status;
 }
 static int hdd_fallocate(UNUSED const char *path, int mode, off_t offset, off_t length, struct fuse_file_info *info) {
-    return to_status(fallocate(HANDLE(info)->fd, mode, offset, length));
+    return to_status(allocate_packed(HANDLE(info)->fd, HANDLE(info)->inode, mode, offset, length));
 }
 static int hdd_readdir(const char *path, void *buffer, fuse_fill_dir_t fill, UNUSED off_t offset,
                        UNUSED struct fuse_file_info *info, UNUSED enum fuse_readdir_flags flags) {
@@ -227,6 +237,7 @@ int main(int argc, char **argv) {
     // libfuse allocates a buffer of up to 1 MiB for each read. Keep those mapped.
     mallopt(M_MMAP_THRESHOLD, 4 << 20);
     mallopt(M_TRIM_THRESHOLD, 1 << 30);
+    initialize_packing();
     struct rlimit limit;
     getrlimit(RLIMIT_NOFILE, &limit);
     limit.rlim_cur = limit.rlim_max;

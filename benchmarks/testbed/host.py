@@ -10,9 +10,16 @@ import sys
 import tempfile
 from pathlib import Path
 
+from testbed.clock import build_dilation_environment
+
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 EMULATOR_DIRECTORY = SOURCE_DIRECTORY.parents[1] / "target/testbed"
-EMULATOR_NAMES = ["hdd", "wan"]
+# The source files of each emulator, and its own compiler options.
+EMULATORS = {
+    "hdd": (["hdd.c", "packing.h"], ["-O3"]),
+    "wan": (["wan.c"], []),
+    "dilate": (["dilate.c"], ["-shared", "-fPIC"]),
+}
 FUSE_LIBRARY_PATTERN = "libfuse3.so.?"
 COMPILER_OPTIONS = ["-O2", "-Wall", "-Wextra", "-pthread", "-lm", "-Wl,-rpath,$ORIGIN"]
 DIRECTORY_VARIABLE = "TESTBED_DIRECTORY"
@@ -22,7 +29,8 @@ REMOVED_VARIABLES = re.compile(r"AWS_.*|CLAST_(?!PROGRAM$).*|.*_PROXY", re.IGNOR
 
 def get_emulator_path(name: str) -> Path:
     """The path has a digest of the source, because a copy need not keep modification times."""
-    digest = hashlib.sha256((SOURCE_DIRECTORY / f"{name}.c").read_bytes()).hexdigest()
+    sources = (SOURCE_DIRECTORY / file_name for file_name in EMULATORS[name][0])
+    digest = hashlib.sha256(b"".join(path.read_bytes() for path in sources)).hexdigest()
     return EMULATOR_DIRECTORY / f"{name}-{digest[:12]}"
 
 
@@ -32,7 +40,7 @@ def is_successful(*command: str) -> bool:
 
 def list_build_requirements() -> dict[str, bool]:
     """Map each requirement to whether it is met. There are none if the emulators are built."""
-    if all(get_emulator_path(name).exists() for name in EMULATOR_NAMES):
+    if all(get_emulator_path(name).exists() for name in EMULATORS):
         return {}
     return {
         "a C compiler (package gcc)": bool(shutil.which("cc")),
@@ -66,15 +74,19 @@ def query_fuse_package(*options: str) -> str:
 
 def build_emulators() -> None:
     """Compile the missing emulators, and copy libfuse3 so that the directory is portable."""
-    for name in EMULATOR_NAMES:
+    for name, (_, own_options) in EMULATORS.items():
         if (path := get_emulator_path(name)).exists():
             continue
         EMULATOR_DIRECTORY.mkdir(parents=True, exist_ok=True)
         for library in Path(query_fuse_package("--variable=libdir")).glob(FUSE_LIBRARY_PATTERN):
             if not (EMULATOR_DIRECTORY / library.name).exists():
                 shutil.copy(library, EMULATOR_DIRECTORY)
-        options = COMPILER_OPTIONS + query_fuse_package("--cflags", "--libs").split()
-        subprocess.run(["cc", SOURCE_DIRECTORY / f"{name}.c", "-o", path, *options], check=True)
+        options = [*COMPILER_OPTIONS, *own_options, "-Wl,--as-needed"]
+        options += query_fuse_package("--cflags", "--libs").split()
+        # Another testbed may start meanwhile, and must not run a partial file.
+        output = path.with_suffix(f".{os.getpid()}")
+        subprocess.run(["cc", SOURCE_DIRECTORY / f"{name}.c", "-o", output, *options], check=True)
+        output.rename(path)
 
 
 def get_namespace_directory() -> Path | None:
@@ -83,7 +95,7 @@ def get_namespace_directory() -> Path | None:
     return Path(directory) if directory and os.getpid() == 1 else None
 
 
-def rerun_in_namespaces() -> int:
+def rerun_in_namespaces(has_dilation: bool) -> int:
     """Run this command again as PID 1 of new namespaces, and return its exit status.
 
     They have no route to the host, and every process and mount in them ends with that process.
@@ -95,4 +107,6 @@ def rerun_in_namespaces() -> int:
     command = ["unshare", "--net", "--pid", "--kill-child", "--mount-proc", sys.executable]
     with tempfile.TemporaryDirectory(prefix="testbed-", ignore_cleanup_errors=True) as directory:
         environment[DIRECTORY_VARIABLE] = directory
+        if has_dilation:
+            environment |= build_dilation_environment(get_emulator_path("dilate"), Path(directory))
         return subprocess.run([*command, *sys.argv], env=environment).returncode

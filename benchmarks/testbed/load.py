@@ -7,20 +7,27 @@ import subprocess
 import sys
 import threading
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 from itertools import zip_longest
+from pathlib import Path
 from typing import Any
 
+from systems import System
+
 from testbed.cluster import Testbed, print_progress
+from testbed.conditions import apply_conditions
 from testbed.costs import Figures, compute_costs, take_sample
 from testbed.emulators import start_process
+from testbed.machine import measure_footprint
+from testbed.metrics import Metrics, scrape_gateways, sum_increases
 from testbed.outage import Outage, Repair, run_outage
 from testbed.timeline import record_timeline
 
 CHUNK_SIZE = 4 << 20
 MAX_P99_MS = 250
 HISTOGRAM_FILE_NAME = "histograms.json"
+METRIC_NAMES = ["gateway_metrics", "node_metrics"]
 # Pairs of a latency in milliseconds, or None for failed requests, and a count.
 Histogram = list[tuple[float | None, int]]
 
@@ -28,17 +35,17 @@ Histogram = list[tuple[float | None, int]]
 class BenchProcess:
     """A running `clast bench`. It fails if it finds a wrong byte or a lost file."""
 
-    def __init__(self, stack: ExitStack, testbed: Testbed, options: str) -> None:
+    def __init__(self, stack: ExitStack, system: System, program: Path, options: str) -> None:
         self.options = options
-        self.report_path = testbed.directory / "report.json"
-        self.histogram_path = testbed.directory / HISTOGRAM_FILE_NAME
-        command = [testbed.config.load_generator, "bench", "--json", "--print-phases"]
+        self.report_path = system.directory / "report.json"
+        self.histogram_path = system.directory / HISTOGRAM_FILE_NAME
+        command = [program, "bench", "--json", "--print-phases"]
         command += [f"--histogram-file={self.histogram_path}", *options.split()]
         with self.report_path.open("w") as output:
             self.process = start_process(
                 stack,
                 *command,
-                env=os.environ | testbed.environment,
+                env=os.environ | system.environment,
                 stdout=output,
                 stderr=subprocess.PIPE,
                 text=True,
@@ -63,35 +70,56 @@ def store_dataset(testbed: Testbed, dataset_options: str) -> None:
     print_progress(f"Storing the dataset: {dataset_options}")
     with testbed.disks.suspend_delays(), ExitStack() as stack:
         BenchProcess(
-            stack, testbed, f"{dataset_options} --duration 0s --warmup 0s"
+            stack,
+            testbed,
+            testbed.config.load_generator,
+            f"{dataset_options} --duration 0s --warmup 0s",
         ).wait_for_report()
 
 
 def measure_load(testbed: Testbed, options: str, outage: Outage | None = None) -> Figures:
     """Run `clast bench` with `options`. The delay of `outage` starts after the warm-up."""
     print_progress(f"Measuring: {options}")
+    gateways = testbed.load_cluster_file()["gateways"]
     with ExitStack() as stack:
+        # The read-back continues in real time after the load and the repair.
+        conditions = stack.enter_context(ExitStack())
+        conditions.enter_context(apply_conditions(testbed))
         executor = stack.enter_context(ThreadPoolExecutor())
         cancellation = threading.Event()
         stack.callback(cancellation.set)
         load_end = threading.Event()
         stack.callback(load_end.set)
-        bench = BenchProcess(stack, testbed, options)
+
+        def start_scrapes() -> list[Future[list[Metrics]]]:
+            return [
+                executor.submit(scrape_gateways, gateways),
+                executor.submit(scrape_gateways, gateways[-1:], "/metrics/nodes"),
+            ]
+
+        bench = BenchProcess(stack, testbed, testbed.config.load_generator, options)
         bench.wait_for_phase("started")
         timeline = executor.submit(record_timeline, testbed, load_end)
         repair = executor.submit(run_outage, testbed, outage, cancellation) if outage else None
-        start = take_sample(testbed)
+        first_scrapes, start = start_scrapes(), take_sample(testbed)
         bench.wait_for_phase("finished")
-        end = take_sample(testbed)
+        last_scrapes, end = start_scrapes(), take_sample(testbed)
         load_end.set()
+        figures: Figures = measure_footprint(testbed.directory)
+        repair_result = repair.result() if repair else None
+        conditions.close()
         report = bench.wait_for_report()
-        figures = summarize_report(report) | compute_costs(start, end, *count_units(report))
+        figures |= summarize_report(report) | compute_costs(start, end, *count_units(report))
+        for name, first, last in zip(METRIC_NAMES, first_scrapes, last_scrapes, strict=True):
+            figures[name] = sum_increases(first.result(), last.result())
         histograms = json.loads(bench.histogram_path.read_text())
         figures |= summarize_seconds(histograms, timeline.result())
-        if repair:
-            figures |= repair.result().compute_figures(end.time)
-            if histograms := select_repair_seconds(histograms, start.time, repair.result()):
-                figures["read_p99_during_repair_ms"] = compute_p99(histograms)
+        if outage:
+            figures["failure_second"] = outage.delay_seconds
+        if repair_result:
+            figures |= repair_result.compute_figures(end.time)
+            if histograms := select_repair_seconds(histograms, start.time, repair_result):
+                figures["read_p99_during_repair_ms"] = compute_quantile(histograms, 0.99)
     return figures
 
 
@@ -115,6 +143,7 @@ def summarize_report(report: Any) -> Figures:
             "rate": operations["requests_per_second"],
             "mb_per_second": operations["megabytes_per_second"],
             "worst_10s_p99_ms": operations["worst_window"]["p99_ms"],
+            "start_delay_p99_ms": operations["start_delay"]["p99_ms"],
         }
         if latency := operations.get("failure_latency"):
             values["failure_p99_ms"] = latency["p99_ms"]
@@ -135,7 +164,7 @@ def summarize_seconds(histograms: list[Histogram], timeline: list[Figures]) -> F
             row["scheduled_read_count"] = sum(count for _, count in histogram)
             row["read_failure_count"] = dict(histogram).get(None, 0)
             row["late_read_count"] = count_late_reads(histogram)
-            row["read_p99_ms"] = compute_p99([histogram])
+            row["read_p99_ms"] = compute_quantile([histogram], 0.99)
         rows.append(row)
     figures: Figures = {"timeline": rows}
     if quantiles := [row["read_p99_ms"] for row in rows if "read_p99_ms" in row]:
@@ -155,12 +184,12 @@ def select_repair_seconds(
     ]
 
 
-def compute_p99(histograms: list[Histogram]) -> float | None:
+def compute_quantile(histograms: list[Histogram], quantile: float) -> float | None:
     """Return None if the quantile falls among the failed requests."""
     counts: Counter[float] = Counter()
     for histogram in histograms:
         counts.update(
             {math.inf if latency is None else latency: count for latency, count in histogram}
         )
-    p99 = sorted(counts.elements())[math.ceil(0.99 * counts.total()) - 1]
-    return p99 if math.isfinite(p99) else None
+    latency = sorted(counts.elements())[math.ceil(quantile * counts.total()) - 1]
+    return latency if math.isfinite(latency) else None

@@ -7,9 +7,11 @@ from scenarios import INGEST_MEGABYTES_PER_READ
 
 from testbed.cluster import print_progress
 from testbed.costs import Figures
+from testbed.emulators import SITE_NUMBERS
 from testbed.load import MAX_P99_MS
-from testbed.outage import OUTAGE_SITE, Outage
-from testbed.run import OVERLOAD_CONCURRENCY, Run
+from testbed.machine import list_invalidating_limits
+from testbed.outage import Outage, start_lasting_outage
+from testbed.run import DEFERRED_REPAIR, REPAIR_DELAY_SECONDS, Run
 
 CACHE_MEBIBYTES = 128
 P99_TARGET = f"read p99 of at most {MAX_P99_MS} ms"
@@ -42,30 +44,52 @@ def list_missed_targets(figures: Figures, ingest_rate: float) -> list[str]:
         "no failed write": figures["write_failure_count"] == 0,
         "ingest at the offered rate": figures["write_mb_per_second"]
         >= MIN_INGEST_FRACTION * ingest_rate,
-        "repair completes": figures["repair_end_seconds"] is not None,
+        "repair completes": figures.get("repair_end_seconds", 0) is not None,
     }
     return [description for description, is_met in targets.items() if not is_met]
 
 
+def build_load_options(rate: float, writer_count: int) -> str:
+    """Return the options of `clast bench` for the keys and the ingest that go with `rate`."""
+    ingest = f"--ingest-rate {rate * INGEST_MEGABYTES_PER_READ:.3f} --writers {writer_count}"
+    return f"--distribution mixed --zipf-exponent 0.9 {ingest if rate else ''}"
+
+
 def measure_outage(run: Run, rate: float, options: str = "") -> Figures:
     """Run the scenario at `rate` on a new cluster, with further `options` of `clast bench`."""
-    ingest_rate = rate * INGEST_MEGABYTES_PER_READ
-    options += f" --distribution mixed --zipf-exponent 0.9 --ingest-rate {ingest_rate:.3f}"
-    with run.start_cluster(cache_size=f"{CACHE_MEBIBYTES}MiB") as testbed:
-        failed_count = round(len(testbed.list_node_names(OUTAGE_SITE)) * FAILED_SITE_FRACTION)
-        paused_count = failed_count // 2
-        outage = Outage(
-            failed_count - paused_count, paused_count, run.seconds * HEALTHY_TIME_FRACTION
-        )
-        options += f" --writers {run.writer_count}"
-        return run.measure_reads(testbed, f"{rate:.0f}/s", rate, options, outage)
+    options += " " + build_load_options(rate, run.writer_count)
+    site_size = math.ceil(run.config.node_count / len(SITE_NUMBERS))
+    failed_count = run.failed_node_count
+    if failed_count is None:
+        failed_count = round(site_size * FAILED_SITE_FRACTION)
+    # Repair waits for a site that is down as a whole.
+    is_repaired = 0 < failed_count < site_size and not run.is_outage_lasting
+    counts = (failed_count - failed_count // 2, failed_count // 2)
+    settings = {"cache_size": f"{CACHE_MEBIBYTES}MiB"} | ({} if is_repaired else DEFERRED_REPAIR)
+    with run.start_cluster(True, **settings) as testbed:
+        outage = None
+        if run.is_outage_lasting:
+            start_lasting_outage(testbed, *counts)
+        elif failed_count:
+            outage = Outage(*counts, run.seconds * HEALTHY_TIME_FRACTION, is_repaired)
+        figures = run.measure_reads(testbed, f"{rate:.0f}/s", rate, options, outage)
+    figures["limits"] = {
+        "disk_count": (run.config.node_count - failed_count) * run.config.disks_per_node,
+        "site_disk_count": (site_size - failed_count) * run.config.disks_per_node,
+        "round_trip_ms": run.config.links.round_trip_ms,
+        "repair_delay_seconds": REPAIR_DELAY_SECONDS,
+    }
+    return figures
 
 
 def measure_rate(run: Run, rate: float) -> list[str]:
     """Return the targets that the scenario misses at `rate`."""
     figures = measure_outage(run, rate)
     missed_targets = list_missed_targets(figures, rate * INGEST_MEGABYTES_PER_READ)
-    figures |= {"is_passing": not missed_targets, "missed_targets": missed_targets}
+    figures |= {
+        "is_passing": not (missed_targets or list_invalidating_limits(figures)),
+        "missed_targets": missed_targets,
+    }
     print_progress(f"Targets missed at {rate:.0f} reads/s: {'; '.join(missed_targets) or 'none'}")
     return missed_targets
 
@@ -98,7 +122,7 @@ def run_burst(run: Run) -> None:
     rate = run.rate or GOAL_RATE
     burst_start = run.seconds * HEALTHY_TIME_FRACTION
     options = f"--burst-rate {BURST_FACTOR * rate:g} --burst-after {burst_start:g}s"
-    options += f" --burst-duration {BURST_SECONDS}s --concurrency {OVERLOAD_CONCURRENCY}"
+    options += f" --burst-duration {BURST_SECONDS}s"
     figures = measure_outage(run, rate, options)
     late_end_times = [
         row["second"] + 1

@@ -8,11 +8,15 @@ import threading
 import time
 from dataclasses import dataclass
 
+from systems import System, wait_until
+
 from testbed.cluster import Testbed, print_progress
 from testbed.costs import Figures
 
 OUTAGE_SITE = "site-1"
-POLL_INTERVAL_SECONDS = 0.1
+# The volume table grows with the cluster, and each poll costs the servers its size.
+POLL_SECONDS_PER_NODE = 0.1 / 60
+MAX_POLL_SECONDS = 0.5
 REPAIR_TIMEOUT_SECONDS = 300
 
 
@@ -21,6 +25,7 @@ class Outage:
     killed_count: int
     paused_count: int = 0
     delay_seconds: float = 0
+    is_repaired: bool = True
 
 
 @dataclass
@@ -39,7 +44,16 @@ class Repair:
         samples = [sample for sample in self.progress if sample[0] <= load_end_time]
         rate = samples[-1][1] / (samples[-1][0] - self.start_time) if samples else 0.0
         is_complete = math.isfinite(self.end_time)
+
+        def find_seconds(fraction: float) -> float | None:
+            times = (
+                time for time, size in self.progress if size >= fraction * self.progress[-1][1]
+            )
+            return next(times) - self.failure_time if is_complete and self.progress else None
+
         return {
+            "repair_half_seconds": find_seconds(0.5),
+            "repair_90_percent_seconds": find_seconds(0.9),
             "repair_mb": self.progress[-1][1] / 1e6 if self.progress else 0.0,
             "repair_mb_per_second": rate / 1e6,
             "repair_start_seconds": self.start_time - self.failure_time if self.progress else None,
@@ -51,21 +65,31 @@ def fail_nodes(testbed: Testbed, killed_count: int, paused_count: int) -> set[st
     """Fail the first nodes of OUTAGE_SITE permanently, and return their names."""
     signals = [signal.SIGKILL] * killed_count + [signal.SIGSTOP] * paused_count
     failed_nodes = testbed.list_node_names(OUTAGE_SITE)[: len(signals)]
-    for name, number in zip(failed_nodes, signals, strict=True):
-        print_progress(f"Sending {number.name} to {name}")
-        os.kill(testbed.servers[name].pid, number)
+    print_progress(f"Killing {killed_count} nodes of {OUTAGE_SITE}, and pausing {paused_count}")
+    with testbed.failure_lock:
+        testbed.failed_nodes.update(failed_nodes)
+        for name, number in zip(failed_nodes, signals, strict=True):
+            os.kill(testbed.servers[name].pid, number)
     return set(failed_nodes)
 
 
-def run_outage(testbed: Testbed, outage: Outage, cancellation: threading.Event) -> Repair:
-    """Fail nodes after the delay of `outage`, and wait until they hold no data."""
+def start_lasting_outage(testbed: Testbed, killed_count: int, paused_count: int) -> None:
+    """Fail nodes, and wait until the cluster lists them as down."""
+    count = len(fail_nodes(testbed, killed_count, paused_count))
+    wait_until("the failed nodes are down", lambda: testbed.get_status()["nodes_down"] == count)
+
+
+def run_outage(testbed: Testbed, outage: Outage, cancellation: threading.Event) -> Repair | None:
+    """Fail nodes after the delay of `outage`. If it is repaired, wait until they hold no data."""
     cancellation.wait(outage.delay_seconds)
     failed_nodes = fail_nodes(testbed, outage.killed_count, outage.paused_count)
-    return monitor_repair(testbed, failed_nodes, cancellation)
+    if not outage.is_repaired:
+        return None
+    return monitor_repair(testbed, testbed.config.node_count, failed_nodes, cancellation)
 
 
 def monitor_repair(
-    testbed: Testbed, failed_nodes: set[str], cancellation: threading.Event
+    cluster: System, node_count: int, failed_nodes: set[str], cancellation: threading.Event
 ) -> Repair:
     """Poll the volume table. `clast status` would search for every Raft leader each time."""
     failure_time = time.monotonic()
@@ -74,10 +98,10 @@ def monitor_repair(
     missing_counts: dict[int, int] = {}
     restored_bytes = 0
     while time.monotonic() < failure_time + REPAIR_TIMEOUT_SECONDS:
-        if cancellation.wait(POLL_INTERVAL_SECONDS):
+        if cancellation.wait(min(MAX_POLL_SECONDS, POLL_SECONDS_PER_NODE * node_count)):
             break
         try:
-            volumes = testbed.list_volumes()
+            volumes = cluster.list_volumes()
         except subprocess.CalledProcessError:
             continue  # The `cluster` group is electing a leader.
         now = time.monotonic()

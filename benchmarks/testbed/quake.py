@@ -98,7 +98,11 @@ def run_disk_cache(run: Run) -> None:
         testbed.restart_gateways()
         with record_hit_rate(run, testbed):
             run.measure_reads(testbed, "restarted", rate)
-        with record_hit_rate(run, testbed, SCAN_FILE_COUNT), ThreadPoolExecutor() as executor:
+        with (
+            testbed.clock.dilate_time(),
+            record_hit_rate(run, testbed, SCAN_FILE_COUNT),
+            ThreadPoolExecutor() as executor,
+        ):
             scan = executor.submit(scan_dataset, testbed, SCAN_SEED, SCAN_FILE_COUNT)
             run.measure_reads(testbed, "during scan", rate)
             run.summary["scan_seconds"] = scan.result()

@@ -3,6 +3,7 @@
 import os
 from typing import Any
 
+from testbed.breakdown import align_columns, format_breakdown
 from testbed.costs import Figures
 from testbed.emulators import SITE_NUMBERS
 from testbed.run import Run
@@ -19,11 +20,13 @@ ROWS = {
     "read_failure_p99_ms": ("  p99 of their duration, ms", ".0f"),
     "late_read_count": ("Late reads", "d"),
     "read_p50_ms": ("Read p50, ms", ".0f"),
+    "read_p90_ms": ("Read p90, ms", ".0f"),
     "read_p99_ms": ("Read p99, ms", ".0f"),
     "read_worst_10s_p99_ms": ("  in the worst 10 s", ".0f"),
     "read_worst_second_p99_ms": ("  in the worst second", ".0f"),
     "read_p99_during_repair_ms": ("  during repair", ".0f"),
     "read_max_ms": ("Read maximum, ms", ".0f"),
+    "read_start_delay_p99_ms": ("Start of a read after its schedule, p99, ms", ".1f"),
     "recovery_seconds": ("End of the burst to the last late second, s", ".0f"),
     "hedged_fragments_per_read": ("Hedged fragments per read", ".2f"),
     "cache_hit_rate": ("Cache hit rate", ".1%"),
@@ -31,6 +34,7 @@ ROWS = {
     "write_failure_count": ("Failed writes", "d"),
     "write_p50_ms": ("Upload p50, ms", ".0f"),
     "write_p99_ms": ("Upload p99, ms", ".0f"),
+    "write_start_delay_p99_ms": ("  of which waiting for one of --writers", ".0f"),
     "wrong_bytes": ("Wrong bytes", "d"),
     "lost_file_count": ("Lost files", "d"),
     "cost_unit": ("Costs per", ""),
@@ -54,6 +58,10 @@ ROWS = {
     "steal_fraction": ("  steal time", ".1%"),
     "disk_emulator_cores": ("  cores of the disk emulator", ".2f"),
     "link_emulator_cores": ("  cores of the link emulator", ".2f"),
+    "processor_wait_ms": ("  wait for a processor per timeslice, ms", ".3f"),
+    "max_thread_utilization": ("  utilization of the busiest thread", ".0%"),
+    "process_memory_gb": ("Private memory of all processes, GB", ".1f"),
+    "data_gb": ("Files in TMPDIR, GB", ".1f"),
     "highest_passing_rate": ("Highest passing rate, reads/s", ".0f"),
     "p99_increase_ms": ("Increase of p99 during scrub and repair, ms", ".0f"),
     "fraction_of_peak": ("Successful reads, relative to the peak", ".0%"),
@@ -102,6 +110,7 @@ def build_report(scenario_name: str, run: Run) -> Figures:
     return {
         "scenario": scenario_name,
         "core_count": len(os.sched_getaffinity(0)),
+        "time_dilation": run.config.time_dilation,
         "data_gibibytes": run.data_gibibytes,
         "measurements": run.measurements,
         "summary": run.summary,
@@ -118,8 +127,12 @@ def format_figure(figures: Figures, key: str, formats: dict[str, tuple[str, str]
 def format_utilizations(measurement: Figures) -> list[str]:
     values = [f"{100 * value:3.0f}" for value in measurement["disk_utilizations"].values()]
     lines = [f"Utilization of each disk in percent ({measurement['name']}):"]
+    disk_count = measurement["cluster"]["disks_per_node"]
+    nodes = [
+        " ".join(values[start : start + disk_count]) for start in range(0, len(values), disk_count)
+    ]
     for index, number in enumerate(SITE_NUMBERS):
-        lines.append(f"  site-{number} {' '.join(values[index :: len(SITE_NUMBERS)])}")
+        lines.append(f"  site-{number} {' '.join(nodes[index :: len(SITE_NUMBERS)])}")
     return [*lines, ""]
 
 
@@ -129,14 +142,6 @@ def format_table(measurements: list[Figures]) -> list[str]:
         if any(cells := [format_figure(measurement, key) for measurement in measurements]):
             rows.append([label, *cells])
     return align_columns(rows)
-
-
-def align_columns(rows: list[list[str]]) -> list[str]:
-    label_width, *widths = (max(map(len, column)) for column in zip(*rows, strict=True))
-    return [
-        "  ".join([label.ljust(label_width), *map(str.rjust, cells, widths)])
-        for label, *cells in rows
-    ]
 
 
 def format_timeline(measurement: Figures) -> list[str]:
@@ -157,8 +162,14 @@ def format_count(value: float) -> str:
     return f"{value / 1e6:.0f}M" if value >= 1e6 else f"{value:.0f}"
 
 
+def describe_clocks(report: dict[str, Any]) -> str:
+    factor = report["time_dilation"]
+    return f"clocks slowed {factor:g} times" if factor > 1 else "real time"
+
+
 def format_summary_line(report: dict[str, Any]) -> str:
     sections = [f"{'FAIL' if report['missed_targets'] else 'PASS'} {report['scenario']}"]
+    sections.append(describe_clocks(report))
     for measurement in report["measurements"]:
         cells = [
             f"{name}={format_figure(measurement, key)}"
@@ -179,9 +190,10 @@ def format_report(report: dict[str, Any], has_timeline: bool) -> str:
     lines.append(
         f"{report['scenario']}: {cluster['node_count']} nodes, {report['core_count']} cores, "
         f"{cluster['links']['round_trip_ms']:g} ms round trip, "
-        f"{cluster['links']['site_mbit']:g} Mbit/s per site"
+        f"{cluster['links']['site_mbit']:g} Mbit/s per site, {describe_clocks(report)}"
     )
     lines += format_table(measurements)
+    lines += ["", *(line for measurement in measurements for line in format_breakdown(measurement))]
     summary = report["summary"]
     lines += [f"{ROWS[key][0]}: {format_figure(summary, key)}" for key in summary]
     lines += [f"Missed target: {description}" for description in report["missed_targets"]]

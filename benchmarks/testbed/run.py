@@ -9,17 +9,25 @@ from pathlib import Path
 from testbed.cluster import ClusterConfig, Testbed, start_testbed
 from testbed.costs import Figures
 from testbed.load import measure_load, store_dataset
+from testbed.machine import list_invalidating_limits
 from testbed.outage import Outage
 
-MIN_FILE_SIZE, MAX_FILE_SIZE = 50_000_000, 120_000_000
-# Exceeds what the gateways queue, so that they, and not the client, have to shed the load.
-OVERLOAD_CONCURRENCY = 16_000
+MIN_FILE_SIZE, MAX_FILE_SIZE, MAX_LARGE_FILE_SIZE = 50_000_000, 120_000_000, 2_000_000_000
+REPAIR_DELAY_SECONDS = 5
+WARMUP_SEED = 1000
+DEFERRED_REPAIR = {"repair_delay": "24h", "site_outage_delay": "24h"}
 GATEWAY_SETTINGS = {
     "cache_size": "0",
     "volume_size": "128MiB",
-    "repair_delay": "5s",
-    "site_outage_delay": "5s",
+    "repair_delay": f"{REPAIR_DELAY_SECONDS}s",
+    "site_outage_delay": f"{REPAIR_DELAY_SECONDS}s",
 }
+
+
+def describe_dataset(gibibytes: float, max_file_size: int = MAX_FILE_SIZE) -> str:
+    """Return the options of `clast bench` for a dataset of about `gibibytes`."""
+    count = math.ceil(gibibytes * 2**30 / ((MIN_FILE_SIZE + max_file_size) / 2))
+    return f"--object-count {count} --object-size {MIN_FILE_SIZE} --max-object-size {max_file_size}"
 
 
 @dataclass
@@ -35,6 +43,9 @@ class Run:
     writer_count: int
     part_size: str | None
     failed_node_count: int | None
+    is_outage_lasting: bool
+    max_file_size: int
+    has_cold_manifests: bool
     station_count: int
     sample_rate: int
     command: Sequence[str]
@@ -49,22 +60,26 @@ class Run:
     def build_dataset_options(self) -> str:
         if self.dataset_options:
             return self.dataset_options
-        count = math.ceil(self.data_gibibytes * 2**30 / ((MIN_FILE_SIZE + MAX_FILE_SIZE) / 2))
-        sizes = f"--object-size {MIN_FILE_SIZE} --max-object-size {MAX_FILE_SIZE}"
+        sizes = describe_dataset(self.data_gibibytes, self.max_file_size)
         if self.part_size:
             sizes += f" --part-size {self.part_size}"
-        return f"--object-count {count} {sizes}"
+        return sizes
 
     @contextmanager
     def start_cluster(self, has_dataset: bool = True, **gateway_settings: str) -> Iterator[Testbed]:
-        config = replace(self.config, gateway_settings=GATEWAY_SETTINGS | gateway_settings)
+        config = replace(
+            self.config,
+            gateway_settings=GATEWAY_SETTINGS | self.config.gateway_settings | gateway_settings,
+        )
         with start_testbed(self.directory, config) as testbed:
             if has_dataset:
-                store_dataset(testbed, self.build_dataset_options())
+                warmup = f" --warmup-seed {WARMUP_SEED}" if self.has_cold_manifests else ""
+                store_dataset(testbed, self.build_dataset_options() + warmup)
             yield testbed
 
     def record_measurement(self, testbed: Testbed, name: str, figures: Figures) -> Figures:
         self.measurements.append({"name": name, "cluster": asdict(testbed.config)} | figures)
+        self.missed_targets += [f"{name}: {limit}" for limit in list_invalidating_limits(figures)]
         return self.measurements[-1]
 
     def measure_reads(
@@ -78,6 +93,8 @@ class Run:
         """Read the dataset in an open loop at `rate`, or in a closed loop if that is None."""
         options += f" --rate {rate:.3f}" if rate else f" --concurrency {self.concurrency}"
         options += f" --duration {self.seconds:g}s --warmup {self.warmup_seconds:g}s"
+        if self.has_cold_manifests:
+            options += f" --assume-stored --warmup-seed {WARMUP_SEED}"
         figures = measure_load(testbed, f"{self.build_dataset_options()} {options.strip()}", outage)
         offer = {"offered_read_rate": rate} if rate else {"read_concurrency": self.concurrency}
         return self.record_measurement(testbed, name, offer | figures)

@@ -6,16 +6,16 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from scenarios import SMALL_READS
-from systems import wait_until
 
 from testbed.cluster import ClusterConfig, Testbed
+from testbed.conditions import apply_conditions
 from testbed.costs import Figures, compute_costs, take_sample
 from testbed.emulators import Links
 from testbed.load import MAX_P99_MS, measure_load
 from testbed.main_scenario import P99_TARGET, is_within_limit, run_burst, run_main
-from testbed.outage import OUTAGE_SITE, Outage, fail_nodes, run_outage
+from testbed.outage import OUTAGE_SITE, Outage, fail_nodes, monitor_repair, start_lasting_outage
 from testbed.quake import run_disk_cache, run_quake
-from testbed.run import OVERLOAD_CONCURRENCY, Run
+from testbed.run import DEFERRED_REPAIR, Run
 
 REPAIR_VOLUME_SIZE = "256MiB"
 NODE_FAILURE = Outage(killed_count=1)
@@ -58,13 +58,10 @@ def run_occasional_reads(run: Run) -> None:
 
 def run_degraded_reads(run: Run) -> None:
     """Aligned, unaligned and whole-file reads while one site, or --failed-nodes of it, is down."""
-    with run.start_cluster(repair_delay="24h", site_outage_delay="24h") as testbed:
+    with run.start_cluster(True, **DEFERRED_REPAIR) as testbed:
         site_size = len(testbed.list_node_names(OUTAGE_SITE))
         failed_count = site_size if run.failed_node_count is None else run.failed_node_count
-        fail_nodes(testbed, failed_count, 0)
-        wait_until(
-            "the failed nodes are down", lambda: testbed.get_status()["nodes_down"] == failed_count
-        )
+        start_lasting_outage(testbed, failed_count, 0)
         run.measure_reads(testbed, "aligned", run.rate)
         run.measure_reads(testbed, "unaligned", run.rate, "--unaligned")
         run.concurrency = WHOLE_FILES_PER_GATEWAY * run.config.gateway_count
@@ -84,9 +81,11 @@ def check_repair(run: Run, figures: Figures) -> None:
 
 def run_idle_repair(run: Run) -> None:
     """Repair of one killed node, without reads."""
-    with run.start_cluster(volume_size=REPAIR_VOLUME_SIZE) as testbed:
+    with run.start_cluster(volume_size=REPAIR_VOLUME_SIZE) as testbed, apply_conditions(testbed):
         start = take_sample(testbed)
-        figures = run_outage(testbed, NODE_FAILURE, threading.Event()).compute_figures()
+        failed_nodes = fail_nodes(testbed, NODE_FAILURE.killed_count, 0)
+        repair = monitor_repair(testbed, run.config.node_count, failed_nodes, threading.Event())
+        figures = repair.compute_figures()
         figures |= compute_costs(start, take_sample(testbed), "MB restored", figures["repair_mb"])
         check_repair(run, run.record_measurement(testbed, "idle", figures))
 
@@ -139,9 +138,8 @@ def run_overload(run: Run) -> None:
         peak["hedged_fragments_per_read"] = hedged_count
         initial_bytes = testbed.get_status()["repair"]["restored_bytes"]
         rate = run.rate or OVERLOAD_FACTOR * peak["read_rate"]
-        options = f"--concurrency {OVERLOAD_CONCURRENCY}"
         hedged_count = measure_hedging(
-            testbed, lambda: run.measure_reads(testbed, "overload", rate, options)
+            testbed, lambda: run.measure_reads(testbed, "overload", rate)
         )
         overload = run.measurements[-1]
         overload["hedged_fragments_per_read"] = hedged_count
@@ -168,7 +166,7 @@ def run_time_queries(run: Run) -> None:
 
 def run_command(run: Run) -> None:
     """Run the command after `--` against an empty cluster, and report its total costs."""
-    with run.start_cluster(has_dataset=False) as testbed:
+    with run.start_cluster(has_dataset=False) as testbed, apply_conditions(testbed):
         start = take_sample(testbed)
         status = subprocess.run(run.command, env=testbed.build_client_environment()).returncode
         costs = compute_costs(start, take_sample(testbed), "command", 1)

@@ -10,6 +10,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from testbed.cluster import Testbed, print_progress
+from testbed.conditions import apply_conditions
 from testbed.query_clients import Load, measure_loads
 from testbed.run import Run
 from testbed.stations import WINDOW_SECONDS, Dataset, Window, build_file
@@ -61,7 +62,9 @@ def start_archive(run: Run, dataset: Dataset, cache_size: int) -> Iterator[Testb
 
 
 def measure_queries(run: Run, testbed: Testbed, loads: dict[str, Load]) -> None:
-    for name, figures in zip(loads, measure_loads(testbed, list(loads.values())), strict=True):
+    with apply_conditions(testbed):
+        results = measure_loads(testbed, list(loads.values()))
+    for name, figures in zip(loads, results, strict=True):
         print_progress("\n  ".join([f"Measured {name}", *figures["errors"]]))
         run.record_measurement(testbed, name, figures)
         run.check_target(f"no failed query in {name}", figures["read_failure_count"] == 0)

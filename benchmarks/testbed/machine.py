@@ -1,0 +1,89 @@
+"""Whether the machine or the load generator limited a measurement, and the memory that it took."""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, NamedTuple
+
+# On the slowed clock. A read wakes about 20 threads in sequence, so this adds up to about 10 ms.
+MAX_PROCESSOR_WAIT_MS = 0.5
+MAX_THREAD_UTILIZATION = 0.9
+# A tenth of the limit of the p99, of which this delay is a part.
+MAX_START_DELAY_MS = 25
+
+
+class ThreadTimes(NamedTuple):
+    """The fields of /proc/PID/task/TID/schedstat, which are on the real clock."""
+
+    running_nanoseconds: int = 0
+    waiting_nanoseconds: int = 0
+    timeslice_count: int = 0
+
+
+def read_thread_times() -> dict[str, ThreadTimes]:
+    """Return the times of each thread in this PID namespace."""
+    threads = {}
+    for process in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            for thread in (process / "task").iterdir():
+                with suppress(OSError):
+                    fields = (thread / "schedstat").read_text().split()
+                    threads[thread.name] = ThreadTimes(*map(int, fields))
+    return threads
+
+
+def compare_thread_times(
+    start: dict[str, ThreadTimes], end: dict[str, ThreadTimes], seconds: float, dilation: float
+) -> dict[str, float]:
+    """`seconds` and the resulting wait are on the slowed clock."""
+    increases = [
+        [new - old for new, old in zip(times, start.get(thread, ThreadTimes()), strict=True)]
+        for thread, times in end.items()
+    ]
+    if not increases:
+        return {}
+    running, waiting, timeslice_counts = zip(*increases, strict=True)
+    return {
+        "processor_wait_ms": sum(waiting) / 1e6 / dilation / max(1, sum(timeslice_counts)),
+        "max_thread_utilization": max(running) / 1e9 / dilation / seconds,
+    }
+
+
+def measure_footprint(directory: Path) -> dict[str, float]:
+    """Return the private memory of all processes, and the space of the files in `directory`."""
+    kibibytes = block_count = 0
+    for path in Path("/proc").glob("[0-9]*/status"):
+        with suppress(OSError, IndexError):
+            kibibytes += int(path.read_text().partition("RssAnon:")[2].split()[0])
+    for name in ["backing", "data"]:
+        for parent, _, file_names in os.walk(directory / name):
+            for file_name in file_names:
+                with suppress(OSError):
+                    block_count += Path(parent, file_name).lstat().st_blocks
+    return {"process_memory_gb": kibibytes * 1024 / 1e9, "data_gb": block_count * 512 / 1e9}
+
+
+def list_invalidating_limits(figures: dict[str, Any]) -> list[str]:
+    """Return the requirements on the machine and the load generator that `figures` violates."""
+    requirements = [
+        (
+            "read_start_delay_p99_ms",
+            MAX_START_DELAY_MS,
+            f"the load generator starts 99% of the reads within {MAX_START_DELAY_MS} ms",
+        ),
+        (
+            "processor_wait_ms",
+            MAX_PROCESSOR_WAIT_MS,
+            f"threads wait at most {MAX_PROCESSOR_WAIT_MS} ms for a processor",
+        ),
+        (
+            "max_thread_utilization",
+            MAX_THREAD_UTILIZATION,
+            f"no thread is over {MAX_THREAD_UTILIZATION:.0%} busy",
+        ),
+    ]
+    return [
+        f"{description} (otherwise the machine is the limit: raise --time-dilation)"
+        for name, limit, description in requirements
+        if figures.get(name, 0) > limit
+    ]
