@@ -362,7 +362,8 @@ def parse_arguments(description: str) -> argparse.Namespace:
     arguments.nodes = arguments.nodes or SCENARIOS[arguments.scenario].node_count
     apply_derived_defaults(arguments)
     check_conditions(parser, arguments)
-    if arguments.nodes < MIN_NODE_COUNT:
+    has_own_profile = any(option.startswith("--profile") for option in arguments.init_options)
+    if arguments.nodes < MIN_NODE_COUNT and not has_own_profile:
         parser.error(f"--nodes must be at least {MIN_NODE_COUNT}, got {arguments.nodes}")
     if arguments.json and not arguments.json.parent.is_dir():
         parser.error(f"--json: {arguments.json.parent} is not a directory")

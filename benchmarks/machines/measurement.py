@@ -1,0 +1,124 @@
+"""One machine's part of a scenario."""
+
+import json
+import math
+import os
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import asdict
+from datetime import UTC, datetime
+from pathlib import Path
+
+from scenarios import SMALL_READS
+from testbed.cluster import print_progress
+from testbed.costs import Figures, compute_costs
+from testbed.load import BenchProcess, summarize_report
+from testbed.main_scenario import HEALTHY_TIME_FRACTION, build_load_options
+from testbed.metrics import fetch_metrics, sum_increases
+from testbed.options import MIN_WRITER_COUNT, READ_RATE_PER_WRITER
+from testbed.outage import Repair, monitor_repair
+
+from machines.machine import Machine
+from machines.tcp import serve_responses, time_responses
+
+RESULT_FILE_NAME = "result.json"
+# For `clast bench` to start, and to map the buffers of its writers.
+START_MARGIN_SECONDS = 3
+
+
+def sleep_until(time_of_day: float) -> None:
+    time.sleep(max(0, time_of_day - time.time()))
+
+
+def run_bench(machine: Machine, options: str) -> None:
+    with ExitStack() as stack:
+        BenchProcess(stack, machine, Path(machine.program), options).wait_for_report()
+
+
+def build_bench_options(machine: Machine) -> str:
+    """Only the last machines ingest, because each one starts its first upload at once."""
+    plan = machine.plan
+    options = f"{plan.dataset_options} --assume-stored --rate {plan.rate / plan.machine_count:.3f}"
+    if plan.scenario == "read-64kib":
+        return f"{options} {SMALL_READS}"
+    if plan.scenario == "main":
+        is_writer = machine.index >= plan.machine_count - plan.writer_machine_count
+        rate = is_writer * plan.rate / plan.writer_machine_count
+        count = max(MIN_WRITER_COUNT, math.ceil(rate / READ_RATE_PER_WRITER))
+        return f"{options} {build_load_options(rate, count)}"
+    return options
+
+
+def run_outage(machine: Machine, cancellation: threading.Event) -> Repair | None:
+    """Kill or pause this machine's failed nodes. The last machine follows their repair."""
+    plan, names = machine.plan, machine.plan.list_failed_nodes()
+    cancellation.wait(plan.seconds * HEALTHY_TIME_FRACTION)
+    for position, name in enumerate(names):
+        if name in machine.servers:
+            os.kill(machine.servers[name].pid, signal.SIGSTOP if position % 2 else signal.SIGKILL)
+    if not plan.is_repaired() or machine.index != plan.machine_count - 1:
+        return None
+    node_count = plan.machine_count * plan.nodes_per_machine
+    return monitor_repair(machine, node_count, set(names), cancellation)
+
+
+def measure_load(machine: Machine, start_time: float) -> Figures:
+    """Return this machine's figures. Its costs are totals."""
+    timestamp = f"{datetime.fromtimestamp(start_time, UTC):%Y-%m-%dT%H:%M:%S.%fZ}"
+    options = f"--duration {machine.plan.seconds}s --warmup 0s --start-at {timestamp}"
+    paths = {"gateway_metrics": "/metrics/gateway"}
+    if machine.index == machine.plan.machine_count - 1:
+        paths["node_metrics"] = "/metrics/nodes"
+
+    def scrape_gateway() -> list[dict[str, float]]:
+        return [fetch_metrics(machine.admin_endpoint, path) for path in paths.values()]
+
+    with ExitStack() as stack:
+        executor = stack.enter_context(ThreadPoolExecutor())
+        cancellation = threading.Event()
+        stack.callback(cancellation.set)
+        options = f"{build_bench_options(machine)} {options}"
+        bench = BenchProcess(stack, machine, Path(machine.program), options)
+        bench.wait_for_phase("started")
+        outage = executor.submit(run_outage, machine, cancellation)
+        start, first_scrapes = machine.take_sample(), scrape_gateway()
+        bench.wait_for_phase("finished")
+        end, last_scrapes = machine.take_sample(), scrape_gateway()
+        figures = summarize_report(bench.wait_for_report()) | compute_costs(
+            start, end, "machine", 1
+        )
+        for name, first, last in zip(paths, first_scrapes, last_scrapes, strict=True):
+            figures[name] = sum_increases([first], [last])
+        figures["histograms"] = json.loads(bench.histogram_path.read_text())
+        if repair := outage.result():
+            figures["repair"] = repair.compute_figures(end.time)
+    return figures
+
+
+def run_machine(machine: Machine) -> None:
+    plan, index = machine.plan, machine.index
+    result: Figures = {"plan": asdict(plan), "index": index}
+    with serve_responses(machine.addresses[index]), machine.disks.suspend_delays():
+        machine.wait_for_cluster()
+        print_progress(f"Machine {index}: measuring plain TCP")
+        sleep_until(machine.wait_at_barrier("ready"))
+        # The next machine is in another site.
+        peer = machine.addresses[(index + 1) % plan.machine_count]
+        result["tcp_latencies_ms"] = time_responses(peer, plan.tcp_seconds)
+        print_progress(f"Machine {index}: storing the dataset")
+        start_time, share = time.monotonic(), f"--store-share {index}/{plan.machine_count}"
+        run_bench(machine, f"{plan.dataset_options} {share} --duration 0s --warmup 0s")
+        result["store_seconds"] = time.monotonic() - start_time
+        start_time = machine.wait_at_barrier("stored")
+    if plan.warmup_seconds:
+        sleep_until(start_time)
+        options = f"--duration {plan.warmup_seconds:g}s --warmup 0s"
+        run_bench(machine, f"{build_bench_options(machine)} {options}")
+        start_time = machine.wait_at_barrier("warm")
+    print_progress(f"Machine {index}: measuring")
+    result |= measure_load(machine, start_time + START_MARGIN_SECONDS)
+    (machine.output_directory / RESULT_FILE_NAME).write_text(json.dumps(result))
+    sleep_until(machine.wait_at_barrier("finished"))

@@ -1,0 +1,129 @@
+"""Merges the results of all machines into one report."""
+
+import json
+import math
+import statistics
+from collections import Counter
+from itertools import zip_longest
+from pathlib import Path
+from typing import Any
+
+from scenarios import INGEST_MEGABYTES_PER_READ
+from testbed.breakdown import (
+    QUANTILES,
+    align_columns,
+    format_breakdown,
+    format_number,
+    get_quantile,
+)
+from testbed.costs import Figures
+from testbed.load import Histogram, compute_quantile, summarize_seconds
+from testbed.machine import list_invalidating_limits
+from testbed.main_scenario import list_missed_targets
+from testbed.report import format_summary_line, format_table
+
+from machines.measurement import RESULT_FILE_NAME
+from machines.plan import Plan
+from machines.tcp import RESPONSE
+
+SUMMED_FIGURES = [
+    "read_count",
+    "read_failure_count",
+    "read_rate",
+    "read_mb_per_second",
+    "write_failure_count",
+    "write_mb_per_second",
+    "wrong_bytes",
+    "lost_file_count",
+]
+COSTS = ["disk_ms", "seeks", "disk_read_mb", "disk_written_mb", "cpu_ms"]
+
+
+def load_results(directory: Path) -> tuple[Plan, list[Figures]]:
+    results = [json.loads(path.read_text()) for path in directory.rglob(RESULT_FILE_NAME)]
+    if not results:
+        raise SystemExit(f"error: there is no {RESULT_FILE_NAME} under {directory}")
+    results.sort(key=lambda result: result["index"])
+    plan, indices = Plan(**results[0]["plan"]), [result["index"] for result in results]
+    if indices != list(range(plan.machine_count)):
+        raise SystemExit(
+            f"error: expected one result from each of {plan.machine_count} machines, "
+            f"but {directory} has those of {indices}"
+        )
+    return plan, results
+
+
+def sum_mappings(mappings: list[Any]) -> Any:
+    totals: Counter[Any] = Counter()
+    for mapping in mappings:
+        totals.update(dict(mapping))
+    return dict(totals)
+
+
+def merge_results(plan: Plan, results: list[Figures]) -> Figures:
+    figures: Figures = {"name": f"{plan.rate:g}/s", "offered_read_rate": plan.rate}
+    for name in SUMMED_FIGURES:
+        if values := [result[name] for result in results if name in result]:
+            figures[name] = sum(values)
+    for name in ["seconds", "read_start_delay_p99_ms"]:
+        figures[name] = max(result[name] for result in results)
+    for name in ["machine_cpu_utilization", "steal_fraction", "mean_disk_utilization"]:
+        figures[name] = statistics.mean(result[name] for result in results)
+    figures["cost_unit"] = "read"
+    for name in COSTS:
+        figures[name] = sum(result[name] for result in results) / max(1, figures["read_count"])
+    for name in ["disk_utilizations", "gateway_metrics", "node_metrics"]:
+        figures[name] = sum_mappings([result.get(name, {}) for result in results])
+    seconds = zip_longest(*(result["histograms"] for result in results), fillvalue=[])
+    histograms: list[Histogram] = [list(sum_mappings(list(second)).items()) for second in seconds]
+    for quantile in QUANTILES.values():
+        figures[f"read_p{100 * quantile:.0f}_ms"] = compute_quantile(histograms, quantile)
+    return figures | summarize_seconds(histograms, []) | dict(results[-1].get("repair", {}))
+
+
+def format_machines(results: list[Figures]) -> list[str]:
+    """Show how the machines differ: the value that half, 90% and all of them stay within."""
+    rows = [["Machines", "half", "90%", "all", "highest on"]]
+    tcp_latencies = [result["tcp_latencies_ms"] for result in results]
+    for label, values in {
+        "Plain TCP, median of 1 MiB, ms": [statistics.median(values) for values in tcp_latencies],
+        "Plain TCP, p99 of 1 MiB, ms": [get_quantile(values, 0.99) for values in tcp_latencies],
+        "Storing the dataset, s": [result["store_seconds"] for result in results],
+        "Median read, ms": [result["read_p50_ms"] or math.inf for result in results],
+        "p99 of reads, ms": [result["read_p99_ms"] or math.inf for result in results],
+        "CPU, %": [100 * result["machine_cpu_utilization"] for result in results],
+        "Steal time, %": [100 * result["steal_fraction"] for result in results],
+        "Disks busy, %": [100 * result["mean_disk_utilization"] for result in results],
+    }.items():
+        cells = (format_number(get_quantile(values, quantile), 1) for quantile in [0.5, 0.9, 1])
+        rows.append([label, *cells, f"machine {values.index(max(values))}"])
+    rates = [len(RESPONSE) / statistics.mean(values) / 1e3 for values in tcp_latencies]
+    rate_text = f"median {statistics.median(rates):.0f}, lowest {min(rates):.0f}"
+    return [*align_columns(rows), f"Plain TCP, one response at a time, MB/s: {rate_text}"]
+
+
+def build_report(directory: Path) -> tuple[Figures, str]:
+    """Return the report as a JSON document and as text."""
+    plan, results = load_results(directory)
+    figures = merge_results(plan, results)
+    missed_targets = list_invalidating_limits(figures)
+    if plan.scenario == "main":
+        missed_targets += list_missed_targets(figures, plan.rate * INGEST_MEGABYTES_PER_READ)
+    report = {
+        "scenario": plan.scenario,
+        "plan": results[0]["plan"],
+        "time_dilation": 1,
+        "measurements": [figures],
+        "summary": {},
+        "missed_targets": missed_targets,
+    }
+    lines = [
+        f"{plan.scenario}: {plan.machine_count} machines of {plan.nodes_per_machine} nodes",
+        *format_table([figures]),
+        "",
+        *format_breakdown(figures),
+        *format_machines(results),
+        *(f"Missed target: {description}" for description in missed_targets),
+        format_summary_line(report),
+    ]
+    return report, "\n".join(lines)

@@ -1,0 +1,65 @@
+"""What every machine must agree on. `prepare` stores it beside the credentials."""
+
+import json
+import subprocess
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+from testbed.emulators import SITE_NUMBERS
+from testbed.main_scenario import FAILED_SITE_FRACTION
+
+PLAN_FILE_NAME = "plan.json"
+
+
+@dataclass(frozen=True)
+class Plan:
+    """Machine `index` has a gateway and nodes, and is in site `index` modulo the site count."""
+
+    scenario: str
+    machine_count: int
+    nodes_per_machine: int
+    writer_machine_count: int
+    rate: float
+    seconds: int
+    warmup_seconds: float
+    tcp_seconds: float
+    dataset_options: str
+    failed_node_count: int | None
+    gateway_options: list[str]
+
+    def get_site_count(self) -> int:
+        return min(self.machine_count, len(SITE_NUMBERS))
+
+    def list_node_names(self, index: int) -> list[str]:
+        return [f"node-{index}-{number}" for number in range(self.nodes_per_machine)]
+
+    def list_first_site_nodes(self) -> list[str]:
+        """Consecutive names are on different machines."""
+        machines = map(self.list_node_names, range(0, self.machine_count, self.get_site_count()))
+        return [name for names in zip(*machines, strict=True) for name in names]
+
+    def list_failed_nodes(self) -> list[str]:
+        names = self.list_first_site_nodes()
+        default_count = round(FAILED_SITE_FRACTION * len(names)) if self.scenario == "main" else 0
+        return names[: default_count if self.failed_node_count is None else self.failed_node_count]
+
+    def is_repaired(self) -> bool:
+        """Repair waits for a site that is down as a whole."""
+        return 0 < len(self.list_failed_nodes()) < len(self.list_first_site_nodes())
+
+
+def prepare_directory(plan: Plan, program: Path, directory: Path, init_options: list[str]) -> None:
+    def run_authority(subcommand: str, *arguments: str) -> None:
+        command = [str(program), "cluster", subcommand, f"--dir={directory}", *arguments]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+    run_authority("init", *init_options)
+    for index in range(plan.machine_count):
+        site = f"--site=site-{SITE_NUMBERS[index % plan.get_site_count()]}"
+        run_authority("issue", site, "--role=gateway", f"gateway-{index}")
+        run_authority("issue", site, *plan.list_node_names(index))
+    (directory / PLAN_FILE_NAME).write_text(json.dumps(asdict(plan)))
+
+
+def load_plan(directory: Path) -> Plan:
+    return Plan(**json.loads((directory / PLAN_FILE_NAME).read_text()))
