@@ -57,6 +57,14 @@ def take_sample(testbed: Testbed) -> Sample:
     )
 
 
+def summarize_utilizations(utilizations: dict[str, float]) -> Figures:
+    return {
+        "mean_disk_utilization": statistics.mean(utilizations.values()),
+        "max_disk_utilization": max(utilizations.values()),
+        "disk_utilizations": utilizations,
+    }
+
+
 def compute_costs(start: Sample, end: Sample, unit: str, unit_count: float) -> Figures:
     """Divide all that the cluster did between two samples by `unit_count`."""
 
@@ -83,9 +91,7 @@ def compute_costs(start: Sample, end: Sample, unit: str, unit_count: float) -> F
         "cost_unit": unit,
         **{name: total / unit_count if unit_count else None for name, total in totals.items()},
         "active_disk_count": sum(value > 0 for value in busy_seconds.values()),
-        "mean_disk_utilization": statistics.mean(utilizations.values()),
-        "max_disk_utilization": max(utilizations.values()),
-        "disk_utilizations": utilizations,
+        **summarize_utilizations(utilizations),
         "machine_cpu_utilization": ticks["busy_ticks"] / max(1, ticks["total_ticks"]),
         "steal_fraction": ticks["steal_ticks"] / max(1, ticks["total_ticks"]),
         **{

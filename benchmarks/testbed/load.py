@@ -22,7 +22,7 @@ from testbed.emulators import start_process
 from testbed.machine import measure_footprint
 from testbed.metrics import Metrics, scrape_gateways, sum_increases
 from testbed.outage import Outage, Repair, run_outage
-from testbed.timeline import record_timeline
+from testbed.timeline import record_timeline, take_disk_utilizations
 
 CHUNK_SIZE = 4 << 20
 MAX_P99_MS = 250
@@ -113,6 +113,7 @@ def measure_load(testbed: Testbed, options: str, outage: Outage | None = None) -
         for name, first, last in zip(METRIC_NAMES, first_scrapes, last_scrapes, strict=True):
             figures[name] = sum_increases(first.result(), last.result())
         histograms = json.loads(bench.histogram_path.read_text())
+        figures |= take_disk_utilizations(timeline.result(), len(histograms))
         figures |= summarize_seconds(histograms, timeline.result())
         if outage:
             figures["failure_second"] = outage.delay_seconds

@@ -1,6 +1,7 @@
 """Counters of the machine, the disks and the gateways for each second of a measurement."""
 
 import re
+import statistics
 import threading
 import time
 from collections.abc import Collection
@@ -9,7 +10,7 @@ from itertools import count, pairwise
 from pathlib import Path
 
 from testbed.cluster import Testbed
-from testbed.costs import Figures, read_cpu_ticks
+from testbed.costs import Figures, read_cpu_ticks, summarize_utilizations
 from testbed.emulators import Counters
 from testbed.metrics import Metrics, scrape_gateways, sum_increases
 
@@ -31,9 +32,10 @@ def read_tcp_counter(pid: int, file_name: str, counter: str) -> float:
 def read_machine_counters(testbed: Testbed, site_pids: Collection[int]) -> Counters:
     memory = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
     counters = read_cpu_ticks() | {"page_faults": float(memory["pgfault"])}
-    disks = testbed.disks.read_counters().values()
+    disks = testbed.disks.read_counters()
+    counters |= {name: disks.get(name, {}).get("busy_seconds", 0) for name in testbed.disk_names}
     for name in ["read_count", "write_count", "busy_seconds"]:
-        counters[f"disk_{name}"] = sum(disk[name] for disk in disks)
+        counters[f"disk_{name}"] = sum(disk[name] for disk in disks.values())
     for name, location in TCP_COUNTERS.items():
         counters[name] = sum(read_tcp_counter(pid, *location) for pid in site_pids)
     return counters
@@ -52,21 +54,35 @@ def record_timeline(testbed: Testbed, stop: threading.Event) -> list[Figures]:
             scrape = executor.submit(scrape_gateways, gateways)
             samples.append((read_machine_counters(testbed, site_pids), scrape))
     return [
-        compute_machine_figures(start, end, len(testbed.disk_names))
+        compute_machine_figures(start, end, testbed.disk_names)
         | {"read_counters": select_counters(sum_increases(first.result(), second.result()))}
         for (start, first), (end, second) in pairwise(samples)
     ]
 
 
-def compute_machine_figures(start: Counters, end: Counters, disk_count: int) -> Figures:
+def compute_machine_figures(start: Counters, end: Counters, disk_names: list[str]) -> Figures:
     increases = {name: value - start[name] for name, value in end.items()}
     total_ticks = max(1, increases["total_ticks"])
     count_names = ["page_faults", "disk_read_count", "disk_write_count", *TCP_COUNTERS]
     return {
         "machine_cpu_utilization": increases["busy_ticks"] / total_ticks,
         "steal_fraction": increases["steal_ticks"] / total_ticks,
-        "mean_disk_utilization": increases["disk_busy_seconds"] / disk_count,
+        "mean_disk_utilization": increases["disk_busy_seconds"] / len(disk_names),
+        "disk_utilizations": {name: increases[name] for name in disk_names},
     } | {name: increases[name] for name in count_names}
+
+
+def take_disk_utilizations(timeline: list[Figures], second_count: int) -> Figures:
+    """Remove each disk's figures from `timeline`, and return their means in its first seconds.
+
+    A measurement lasts until its last upload ends, and the disks are mostly idle by then.
+    """
+    seconds = [row.pop("disk_utilizations") for row in timeline][:second_count]
+    if not seconds:
+        return {}
+    return summarize_utilizations(
+        {name: statistics.mean(row[name] for row in seconds) for name in seconds[0]}
+    )
 
 
 def select_counters(metrics: Metrics) -> Counters:
