@@ -49,8 +49,8 @@ A `ReleaseRanges` without a write epoch was not tried.
 ## Open failures
 
 The current ones are in [guarantees.md](../docs/guarantees.md#results-of-the-simulation). Those below are of an earlier build. Their causes are in
-[empty-files-block-reconciliation.md](empty-files-block-reconciliation.md), [false-losses-of-a-recovery.md](false-losses-of-a-recovery.md),
-[repair-stuck-after-recovery.md](repair-stuck-after-recovery.md) and [restored-drain.md](restored-drain.md). That of seed 2653 is not fixed.
+[empty-files-block-reconciliation.md](bugs/empty-files-block-reconciliation.md), [false-losses-of-a-recovery.md](bugs/false-losses-of-a-recovery.md),
+[repair-stuck-after-recovery.md](bugs/repair-stuck-after-recovery.md) and [restored-drain.md](bugs/restored-drain.md). That of seed 2653 is not fixed.
 
 The build was `382bacc5` with the allocator of `3c132faa`. Of 10,355 schedules, 18 failed, each with the same trace on a second machine. Any later change
 to the simulated code moves them to other seeds. An earlier build had passed seeds 0 to 999, which at this rate happens in one build of six.

@@ -116,14 +116,14 @@ Seeds 250 to 449 on `40a1df3`: 192 passed. None of the eight failures has been r
 | Seeds | Violation | State |
 |---|---|---|
 | 365 | A status request panicked while a superseded gateway exited | Fixed |
-| 291, 376 | An orphaned staging volume; a race in the checker | [Changed](seeds-291-376.md) |
-| 346, 378 | A kept tail could not be decoded, and slots did not list the damage (I2) | [Fixed](seed-346.md) |
-| 395 | A slot file had 69,632 of 70,656 committed bytes, and was repaired | Two paths to it are [fixed](seed-346.md#seed-395). Its logs were not kept |
+| 291, 376 | An orphaned staging volume; a race in the checker | [Changed](bugs/seeds-291-376.md) |
+| 346, 378 | A kept tail could not be decoded, and slots did not list the damage (I2) | [Fixed](bugs/seed-346.md) |
+| 395 | A slot file had 69,632 of 70,656 committed bytes, and was repaired | Two paths to it are [fixed](bugs/seed-346.md#seed-395). Its logs were not kept |
 | 366, 372 | A volume stays unreconciled after `LostAllGroups`, which blocks `release-unreferenced` | [Changed](unreconciled-volumes.md#volumes-whose-holders-are-all-back) |
 
 ## The runs after the crate split
 
 | Build | Seeds 250 to 449 | Failure |
 |---|---|---|
-| `24493a69` | 199 passed | 259: a repair deallocated valid records of a staged file. [Changed, with two open gaps](seed-259.md) |
+| `24493a69` | 199 passed | 259: a repair deallocated valid records of a staged file. [Changed, with two open gaps](bugs/seed-259.md) |
 | `e6996c34` | Stopped after 161, of which 160 passed, 259 among them | 388: `LostSlot` after `ForeignNode` and `UnmountedDisk`. Two seconds after its disk went missing, a node logged a staging volume's file as "lost before its disk returned". Not diagnosed |

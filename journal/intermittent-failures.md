@@ -72,7 +72,7 @@ about 150, but passed 16 of 16 runs with `nice` up to 15. In the slowest, of 107
 
 ## A planted bug that a new check caught first
 
-`checker_catches_a_vote_from_an_old_disk` failed once, because the gateways noticed the [old shard](old-shards.md) and answered 503 before any read missed a key.
+`checker_catches_a_vote_from_an_old_disk` failed once, because the gateways noticed the [old shard](bugs/old-shards.md) and answered 503 before any read missed a key.
 The planted bug now also ends that periodic check, the comparison under each leadership, and that of the volume marks. The test and the violation that it expects are unchanged.
 
 ## A wait that ended after the first volume
@@ -103,7 +103,7 @@ five absent slots do not have full rank, which the certifier does not require an
 had missed a key. Such a schedule says nothing about the history checker, so the test now runs another. It still requires the same violation. The repetition at first applied to every planted bug, which an independent tester (a model) found too lax.
 
 `fresh_mode_outlives_every_original_node` has failed twice on an overloaded 8-core machine, and neither message was kept. It passed in 71 runs under load on a 32-core machine.
-The likely cause is [a second election](second-election-after-a-leader-failure.md).
+The likely cause is [a second election](bugs/second-election-after-a-leader-failure.md).
 
 ## A stop check during a change of leaders
 

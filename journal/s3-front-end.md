@@ -44,7 +44,7 @@ the reasons one by one:
 | A URL may expire at any time | 7 days, as for SigV4 |
 | Only listed query parameters are signed. The holder of a listing URL could drop its `prefix`, and the holder of a GET could add `attributes` | An object key is required, and an unsigned parameter is refused |
 | A repeated parameter or header is left out of the string to sign | Refused |
-| The signature is compared with `!=`, not in constant time | The gateway [verifies it first](sigv2-signature-comparison.md) |
+| The signature is compared with `!=`, not in constant time | The gateway [verifies it first](bugs/sigv2-signature-comparison.md) |
 
 ## Completions
 

@@ -42,4 +42,4 @@ older write epoch.
 
 A gateway could track which of 6.7 million slot files are up to date, but would forget it at each
 restart. Nodes already receive their released ranges at start-up, so they punch them again then, and
-once a day. A gateway also [repeats the requests](missed-deallocations.md) that it saw fail.
+once a day. A gateway also [repeats the requests](bugs/missed-deallocations.md) that it saw fail.

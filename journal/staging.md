@@ -64,7 +64,7 @@ A copy in parts of 8 MiB still has each stripe verified by four parts and by the
 ## What a killed gateway leaves
 
 Its committed stripes in ordinary volumes are known to no one, so I10 allows only a mark. A search in every scrub would find all of them, but
-would also mark the stripes of uploads in progress. The search therefore covers only the write epochs in which an ended session [may have had uploads](unmarked-stripes.md).
+would also mark the stripes of uploads in progress. The search therefore covers only the write epochs in which an ended session [may have had uploads](bugs/unmarked-stripes.md).
 
 ## Wrong guesses
 

@@ -33,7 +33,7 @@ the first version refused to stop the failing leader, although that is the remed
 
 The corrupt table failed time queries, but neither writes nor listings, so no fixed test query would have noticed. Remembering
 a failure for some minutes would be wrong in both directions. The Raft client keeps the last 8 distinct queries that a
-leader refused, and each report repeats them until they succeed. The other gateways [learn of it](unshared-query-failures.md) with its lease.
+leader refused, and each report repeats them until they succeed. The other gateways [learn of it](bugs/unshared-query-failures.md) with its lease.
 
 ## Announcing a shutdown
 

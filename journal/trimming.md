@@ -14,6 +14,6 @@ Steim-1 can grow, by one word, because it has no layout for three differences. A
 blockette 1001.
 
 Version 2 has microseconds. At 3 Hz or 20.000221 Hz, the first sample of a window is usually between two. Rounding would move every sample of the
-record by up to 0.5 µs, so [a few leading samples stay](trimming-at-fractional-microseconds.md) instead. ROVER should be expected to reject those.
+record by up to 0.5 µs, so [a few leading samples stay](bugs/trimming-at-fractional-microseconds.md) instead. ROVER should be expected to reject those.
 
 Records with a leap second stay whole. The samples of second 60 are in neither day's window, so trimming would lose them.

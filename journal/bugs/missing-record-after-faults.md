@@ -18,7 +18,7 @@ The tests are in `crates/clast-node/src/store/duplicates/tests.rs`. The three of
 
 That holder had no disk fault. Five nodes were killed, and 20 s later all groups were lost. The missing record was the last of its volume before that, and too short to fill a disk block.
 The recovery replaced three files whose holders had been running, so the lost history had probably released the record, and only running holders had zeroed it.
-The file in question returned after the first scan, with the expected length, and was not audited. That is the documented limit of the [scan](../docs/recovery.md#limits).
+The file in question returned after the first scan, with the expected length, and was not audited. That is the documented limit of the [scan](../../docs/recovery.md#limits).
 
 The harness allows for a missed release only if more slots than the tolerance have zeroed the record. Allowing it for fewer was tried, and undone: an independent tester (a model) showed that
 a short file or a zeroed manifest copy could then pass. So this case stays open, and can fail a schedule again.

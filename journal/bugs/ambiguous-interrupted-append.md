@@ -12,7 +12,7 @@ at which between 1 and 3 slots, and fewer than half, have ended, and another slo
 Test of that rule: `only_a_tail_that_a_few_files_lack_beside_absent_holders_is_ambiguous`.
 
 The simulation has no such rule, and reported two variants. In seed 30119 of `960171f`, the three files without the record came from repairs, and the survivor knew them. A transfer ends at the committed length, which
-[a restored backup](../docs/recovery.md#metadata-from-a-backup) can have reduced, so that does not show that the record was unacknowledged either. `known_issue_tail_that_few_replaced_slots_lack_is_no_loss` has these files.
+[a restored backup](../../docs/recovery.md#metadata-from-a-backup) can have reduced, so that does not show that the record was unacknowledged either. `known_issue_tail_that_few_replaced_slots_lack_is_no_loss` has these files.
 
 In seed 5007 of `575334b`, an earlier recovery had adopted the manifest copy, and the operator released it once five holders had shown that it was uncommitted. The collector deleted two of those five files, and the next
 survivor preceded the mark and the release. A superseded file still had the copy, and only three files ended before it. The holes of the other files look the same as those that a repair leaves in a lost copy.
