@@ -13,12 +13,22 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
+use crate::SUPERSEDED_EXIT_STATUS;
+
 const EXEC_TIMEOUT: Duration = Duration::from_secs(5);
 const EXEC_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// What it means if a node exits because `clast cluster remove` has removed it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Removal {
+    Expected,
+    Error,
+}
 
 /// A server that this command started.
 pub struct ChildProcess {
     child: Child,
+    role: Role,
     log_path: PathBuf,
 }
 
@@ -39,16 +49,25 @@ impl ChildProcess {
             .process_group(0)
             .spawn()
             .with_context(|| format!("cannot start a {role}"))?;
-        Ok(Self { child, log_path })
+        Ok(Self {
+            child,
+            role,
+            log_path,
+        })
     }
 
     pub fn pid(&self) -> i32 {
         self.child.id() as i32
     }
 
-    /// Fails, with the last line of the log, if the server has exited.
-    pub fn check_running(&mut self) -> anyhow::Result<()> {
+    /// Fails, with the last line of the log, if the server has exited, unless `removal` permits that.
+    pub fn check_running(&mut self, removal: Removal) -> anyhow::Result<()> {
         if let Some(status) = self.child.try_wait()? {
+            let is_removed =
+                self.role == Role::Node && status.code() == Some(SUPERSEDED_EXIT_STATUS.into());
+            if is_removed && removal == Removal::Expected {
+                return Ok(());
+            }
             let log = std::fs::read_to_string(&self.log_path)?;
             bail!(
                 "a server stopped ({status}); {} ends with: {}",

@@ -1,5 +1,6 @@
 //! Waiting for started processes.
 
+use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -7,7 +8,7 @@ use clast_client::{Client, ClientConfig, ClientError, ClusterFile, GatewayEntry,
 use clast_gateway::status::{LOST_HISTORY_KIND, STARTING_MESSAGE, StatusReport};
 use http::Method;
 
-use super::process::ChildProcess;
+use super::process::{ChildProcess, Removal};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(300);
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -16,14 +17,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Repeats `check` until it succeeds. Fails as soon as one of `children` exits.
 pub async fn wait_until_ready(
     children: &mut [ChildProcess],
-    check: impl AsyncFn() -> anyhow::Result<()>,
+    removal: Removal,
+    mut check: impl AsyncFnMut() -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let deadline = Instant::now() + READY_TIMEOUT;
     loop {
         let result = check().await;
         children
             .iter_mut()
-            .try_for_each(ChildProcess::check_running)?;
+            .try_for_each(|child| child.check_running(removal))?;
         if result.is_ok() || Instant::now() > deadline {
             return result.with_context(|| format!("not ready after {READY_TIMEOUT:?}"));
         }
@@ -57,7 +59,7 @@ pub async fn check_gateway_start(file: &ClusterFile, gateway: &GatewayEntry) -> 
     Ok(())
 }
 
-/// Succeeds if every gateway accepts writes and counts every node as up, or if one needs a recovery.
+/// Succeeds if every gateway accepts writes and counts every running node as up, or if one needs a recovery.
 pub async fn check_cluster(file: &ClusterFile) -> anyhow::Result<()> {
     for gateway in &file.gateways {
         let client = Client::new(ClientConfig {
@@ -76,12 +78,11 @@ pub async fn check_cluster(file: &ClusterFile) -> anyhow::Result<()> {
             .send_request(&Request::new(Method::GET, "/health"))
             .await
             .context(gateway.name.clone())?;
-        ensure!(
-            status.nodes_up >= file.nodes.len(),
-            "{} of {} nodes are up",
-            status.nodes_up,
-            file.nodes.len()
-        );
+        let nodes_up = status.nodes.iter().filter(|node| node.is_up);
+        let names_up = HashSet::<_>::from_iter(nodes_up.map(|node| &node.name));
+        for node in file.nodes.iter().filter(|node| node.pid.is_some()) {
+            ensure!(names_up.contains(&node.name), "{} is not up", node.name);
+        }
     }
     Ok(())
 }

@@ -42,14 +42,7 @@ impl DevCluster {
         let mut cluster = Self::lock_directory(directory)?;
         cluster.state = DevState::from_json(&fs::read_to_string(&state_path)?)
             .with_context(|| format!("cannot read {}", state_path.display()))?;
-        for index in 0..cluster.state.members.len() {
-            if cluster
-                .open_process(&cluster.state.members[index])
-                .is_none()
-            {
-                cluster.state.members[index].pid = None;
-            }
-        }
+        cluster.clear_exited_pids();
         Ok(cluster)
     }
 

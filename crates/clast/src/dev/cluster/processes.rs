@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use tokio::net::TcpStream;
 
 use super::DevCluster;
-use crate::dev::process::{ChildProcess, ProcessHandle};
+use crate::dev::process::{ChildProcess, ProcessHandle, Removal};
 use crate::dev::readiness::{check_cluster, check_gateway_start, wait_until_ready};
 use crate::dev::state::Member;
 
@@ -26,12 +26,21 @@ impl DevCluster {
         let names: Vec<_> = stopped_members.map(|member| member.name.clone()).collect();
         let result = async {
             let mut children = self.spawn_processes(&names)?;
-            let file = self.build_cluster_file();
-            wait_until_ready(&mut children, async || check_cluster(&file).await).await
+            wait_until_ready(&mut children, Removal::Expected, async || {
+                self.clear_exited_pids();
+                check_cluster(&self.build_cluster_file()).await
+            })
+            .await
         };
         if let Err(error) = result.await {
             self.stop_processes(&names, Signal::KILL)?;
             return Err(error);
+        }
+        for Member { name, .. } in (self.state.members.iter()).filter(|member| member.pid.is_none())
+        {
+            eprintln!(
+                "warning: {name} has exited, as a removed node does; `clast dev destroy` deletes its data"
+            );
         }
         self.state.is_bootstrapped = true;
         self.save_state()
@@ -48,13 +57,13 @@ impl DevCluster {
                     .map(drop)
                     .with_context(|| format!("{name} does not listen on {address}"))
             };
-            wait_until_ready(&mut children, check_listening).await?;
+            wait_until_ready(&mut children, Removal::Error, check_listening).await?;
         }
         let file = self.build_cluster_file();
         for gateway in &file.gateways {
             if names.contains(&gateway.name) {
                 let check_start = async || check_gateway_start(&file, gateway).await;
-                wait_until_ready(&mut children, check_start).await?;
+                wait_until_ready(&mut children, Removal::Error, check_start).await?;
             }
         }
         Ok(())
@@ -128,7 +137,16 @@ impl DevCluster {
             .try_for_each(|handle| handle.send_signal(signal))
     }
 
-    pub(super) fn open_process(&self, member: &Member) -> Option<ProcessHandle> {
+    /// Marks the members whose process has exited as stopped.
+    pub(super) fn clear_exited_pids(&mut self) {
+        for index in 0..self.state.members.len() {
+            if self.open_process(&self.state.members[index]).is_none() {
+                self.state.members[index].pid = None;
+            }
+        }
+    }
+
+    fn open_process(&self, member: &Member) -> Option<ProcessHandle> {
         ProcessHandle::open(member.pid?, &self.get_config_path(member))
     }
 }
