@@ -18,7 +18,8 @@ const MAX_LISTED_VOLUME_COUNT: usize = 10;
 pub struct DurabilityReport {
     /// The lowest loss margin.
     pub min_loss_margin: i64,
-    /// The lowest loss margin of the chunks that can be decoded.
+    /// The lowest loss margin of the chunks that can be decoded, and at most 0 while a volume has too few
+    /// slots for any chunk.
     #[serde(default)]
     pub min_readable_loss_margin: i64,
     /// The number of volumes with each loss margin.
@@ -92,8 +93,11 @@ pub(super) fn assess_durability<'a>(
 
         let compute_margin = |ranges| compute_remaining_margin(profile, topology, volume, ranges);
         let loss_margin = compute_margin(&loss.acknowledged);
-        report.min_readable_loss_margin =
-            (report.min_readable_loss_margin).min(compute_margin(&loss.undecodable));
+        // The unit rows of a volume that cannot be decoded are still read, and each has one holder.
+        let unavailable_count = (volume.slots.len() - available.len()) as i64;
+        report.min_readable_loss_margin = (report.min_readable_loss_margin)
+            .min(compute_margin(&loss.undecodable))
+            .min((tolerance - unavailable_count).max(0));
         report.min_loss_margin = report.min_loss_margin.min(loss_margin);
         *report
             .volume_counts_by_margin
@@ -182,9 +186,8 @@ mod tests {
 
     use super::*;
 
-    /// Returns the loss margin, unreadable volume count and missing bytes of a 100-byte volume with
-    /// 10 damaged bytes at each of `damage_starts`, given as (slot, offset).
-    fn assess_volume(lost_slots: &[usize], damage_starts: &[(usize, u64)]) -> (i64, usize, u64) {
+    /// Assesses a 100-byte volume with 10 damaged bytes at each of `damage_starts`, given as (slot, offset).
+    fn build_report(lost_slots: &[usize], damage_starts: &[(usize, u64)]) -> DurabilityReport {
         let nodes = (0..9).map(NodeId);
         let topology = nodes
             .clone()
@@ -207,7 +210,12 @@ mod tests {
             undecodable: find_undecodable_ranges(Profile::SMALL, &topology, volume),
             ..VolumeLoss::default()
         };
-        let report = assess_durability(Profile::SMALL, &topology, [&volume].into_iter(), find_loss);
+        assess_durability(Profile::SMALL, &topology, [&volume].into_iter(), find_loss)
+    }
+
+    /// Returns the loss margin, unreadable volume count and missing bytes.
+    fn assess_volume(lost_slots: &[usize], damage_starts: &[(usize, u64)]) -> (i64, usize, u64) {
+        let report = build_report(lost_slots, damage_starts);
         (
             report.min_loss_margin,
             report.unreadable_volume_count,
@@ -226,6 +234,16 @@ mod tests {
             assess_volume(&[0], &[(1, 10), (2, 19), (3, 30)]),
             (0, 0, 130)
         );
+    }
+
+    #[test]
+    fn readable_margin_never_rises_when_a_volume_becomes_undecodable() {
+        let lost_slots = [0, 1, 2, 3, 4, 5, 6];
+        let get_margin = |count| build_report(&lost_slots[..count], &[]).min_readable_loss_margin;
+        assert_eq!([0, 1, 2, 3, 6, 7].map(get_margin), [3, 2, 1, 0, 0, 0]);
+        let damage_starts = Vec::from_iter((1..9).map(|slot| (slot, 10)));
+        let report = build_report(&[0], &damage_starts);
+        assert_eq!(report.min_readable_loss_margin, 2);
     }
 
     #[test]

@@ -32,7 +32,7 @@ const CLUSTER_METRICS: &[Definition<StatusReport>] = &[
     Definition("gateway_time_seconds", Gauge, "Unix time on this gateway's clock", |_| (Timestamp::now().0 / 1000) as f64),
     Definition("tolerance", Gauge, "Node losses that a healthy volume survives", |status| status.profile.tolerance() as f64),
     Definition("loss_margin", Gauge, "Further node losses that the weakest volume survives", |status| status.durability.min_loss_margin as f64),
-    Definition("readable_loss_margin", Gauge, "Further node losses that the weakest decodable chunk survives", |status| status.durability.min_readable_loss_margin as f64),
+    Definition("readable_loss_margin", Gauge, "Further node losses that the data which can still be read survives", |status| status.durability.min_readable_loss_margin as f64),
     Definition("volumes", Gauge, "Volumes", |status| status.volume_count as f64),
     Definition("degraded_volumes", Gauge, "Volumes with an unavailable slot", |status| status.degraded_volume_count as f64),
     Definition("damaged_volumes", Gauge, "Volumes with a damaged range", |status| status.damaged_volume_count as f64),

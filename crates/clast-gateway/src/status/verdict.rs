@@ -135,7 +135,7 @@ fn assess_volumes(report: &StatusReport) -> Assessment {
     let margin = report.durability.min_readable_loss_margin;
     let unit = match report.durability.unreadable_volume_count {
         0 => "volume",
-        _ => "remaining chunk",
+        _ => "decodable chunk",
     };
     if margin == report.profile.tolerance() as i64 {
         (
@@ -148,10 +148,11 @@ fn assess_volumes(report: &StatusReport) -> Assessment {
             format!("The weakest {unit} survives the loss of any {margin} more of its nodes."),
         )
     } else {
-        (
-            Safety::AtRisk,
-            format!("Every {unit} is readable, but one more node loss may change that."),
-        )
+        let sentence = match report.durability.unreadable_volume_count {
+            0 => "Every volume is readable, but one more node loss may change that.",
+            _ => "One more node loss may make more data unreadable.",
+        };
+        (Safety::AtRisk, sentence.into())
     }
 }
 
