@@ -429,12 +429,10 @@ impl Objects {
             self.correct_object(&name, action, access_key).await?;
         }
         let unconfirmed_gateways = self.wait_for_acknowledgements().await?;
-        let copies = match &manifest {
-            Some(manifest) if !undo => {
-                self.find_copies(&*self.refresh_manifest(manifest).await)
-                    .await?
-            }
-            _ => Vec::new(),
+        let copies = if manifest.is_some() && !undo {
+            (self.find_copies(&*self.reload_manifest(&name).await?)).await?
+        } else {
+            Vec::new()
         };
         Ok(WithdrawalReport {
             name,

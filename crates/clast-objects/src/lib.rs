@@ -234,7 +234,8 @@ impl Objects {
     }
 
     /// Returns the latest revision of `manifest`, or `manifest` itself if its shard does not answer.
-    pub async fn refresh_manifest(&self, manifest: &Arc<Manifest>) -> Arc<Manifest> {
+    /// The result has the right content, but no report may be based on its addresses.
+    async fn refresh_manifest(&self, manifest: &Arc<Manifest>) -> Arc<Manifest> {
         let name = manifest.get_name();
         match tokio::time::timeout(REFRESH_TIMEOUT, Box::pin(self.reload_manifest(&name))).await {
             Ok(Ok(latest)) => latest,

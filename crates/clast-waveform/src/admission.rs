@@ -33,6 +33,7 @@ const BASE_BYTES: usize = 1 << 20;
 const MAX_SMALL_BYTES: usize = 8 << 20;
 /// Enough for a minute of 1,000 stations.
 const MIN_QUEUED_BYTES: usize = 16 << 20;
+const MAX_INDEX_CHANGE_COUNT: usize = 5;
 
 #[derive(Clone)]
 pub(crate) struct QueryAdmission {
@@ -105,7 +106,8 @@ impl QueryPermit {
     }
 
     /// Runs `plan_query`, and again after queueing whenever [`Self::reserve_memory`] fails in it.
-    /// Unless the query `is_narrow`, it also queues before the first run.
+    /// Unless the query `is_narrow`, it also queues before the first run. A run during which an index
+    /// has changed is repeated too.
     pub(crate) async fn run_with_memory<T, F: Future<Output = Result<T, WaveformError>>>(
         &self,
         is_narrow: bool,
@@ -113,6 +115,7 @@ impl QueryPermit {
     ) -> Result<T, WaveformError> {
         let max_bytes = LARGE_POOL_LIMITS.bytes_per_key;
         let mut byte_count = if is_narrow { 0 } else { MIN_QUEUED_BYTES };
+        let mut index_change_count = 0;
         loop {
             self.shrink_memory(0);
             if byte_count > 0 {
@@ -125,6 +128,10 @@ impl QueryPermit {
             }
             match plan_query().await {
                 Err(WaveformError::Overloaded) if byte_count < max_bytes => {}
+                Err(WaveformError::IndexChanged) if index_change_count < MAX_INDEX_CHANGE_COUNT => {
+                    index_change_count += 1;
+                    continue;
+                }
                 result => return result,
             }
             let used_bytes = self.memory.lock().used_bytes;

@@ -150,6 +150,9 @@ pub enum WaveformError {
         /// Why the read failed.
         cause: Box<ObjectError>,
     },
+    /// A file has another index than when the query found it. A new search finds that one.
+    #[error("the time index of a selected file was rebuilt during each attempt of the query")]
+    IndexChanged,
     /// The catalog cannot be read now, or the gateway is overloaded.
     #[error(transparent)]
     Unavailable(#[from] ObjectError),

@@ -182,6 +182,9 @@ impl Waveforms {
                     .load_manifest(source, mode)
                     .await
                     .map_err(describe_failure)?;
+                if manifest.attachment_revision != source.attachment_revision {
+                    return Err(WaveformError::IndexChanged);
+                }
                 let (mut sections, missing) = self.sections.find_cached(&manifest, group);
                 // The caller consumes the decoded sections before it polls another load.
                 let _memory = match estimate_load_memory(&missing) {
@@ -203,12 +206,14 @@ impl Waveforms {
         loads.buffer_unordered(MAX_CONCURRENT_LOADS).boxed()
     }
 
-    /// Returns a manifest with the index that `source` was derived from.
+    /// Returns a manifest with the index that `source` was derived from, or else the latest one.
     async fn load_manifest(
         &self,
         source: &Source,
         mode: ReadMode,
     ) -> Result<Arc<Manifest>, ObjectError> {
+        #[cfg(feature = "fault-injection")]
+        clast_objects::faults::wait_while_set("pause_index_read").await;
         let _permit = match mode {
             ReadMode::Immediate => None,
             ReadMode::Queued => Some(self.sections.lookup_permits.acquire().await),
@@ -220,10 +225,6 @@ impl Waveforms {
         let mut manifest = manifest.ok_or(ObjectError::Unauthentic)?;
         if manifest.attachment_revision != source.attachment_revision {
             manifest = self.objects.reload_manifest(&manifest.get_name()).await?;
-        }
-        if manifest.attachment_revision != source.attachment_revision {
-            let message = "its time index was rebuilt during the query";
-            return Err(ObjectError::Unavailable(message.to_owned()));
         }
         Ok(manifest)
     }

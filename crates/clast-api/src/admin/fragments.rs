@@ -28,7 +28,8 @@ pub(super) async fn export_fragment(request: &AdminRequest<'_>) -> S3Result<Http
     });
     request.authorize_bucket(&bucket, Permission::Read).await?;
     let manifest = require_manifest(request.gateway, &bucket, &key).await?;
-    let manifest = request.gateway.objects().refresh_manifest(&manifest).await;
+    let name = manifest.get_name();
+    let manifest = (request.gateway.objects().reload_manifest(&name).await).map_s3_error()?;
     let export = request
         .gateway
         .reader()

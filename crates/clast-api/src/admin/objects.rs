@@ -66,8 +66,8 @@ pub(super) async fn restore_page(request: &AdminRequest<'_>) -> S3Result<HttpRes
 
 /// Like [`find_cached_manifest`], but returns the latest revision.
 pub(super) async fn find_manifest(request: &AdminRequest<'_>) -> S3Result<Arc<Manifest>> {
-    let manifest = find_cached_manifest(request).await?;
-    Ok(request.gateway.objects().refresh_manifest(&manifest).await)
+    let name = find_cached_manifest(request).await?.get_name();
+    (request.gateway.objects().reload_manifest(&name).await).map_s3_error()
 }
 
 /// Returns the manifest that the parameters `bucket` and `key` name, if the caller may read it.

@@ -109,6 +109,7 @@ impl From<WaveformError> for FdsnError {
             WaveformError::TooLarge { .. } => Self::from_too_large(error),
             WaveformError::Unconvertible { .. } => Self::from_invalid(error),
             WaveformError::Overloaded
+            | WaveformError::IndexChanged
             | WaveformError::Unreadable { .. }
             | WaveformError::Unavailable(_) => Self::from_unavailable(error),
         }

@@ -28,6 +28,8 @@ pub(super) enum AttemptError {
     UnknownVolume,
     #[error("its space was released")]
     Released,
+    #[error("the catalog does not tell where it is stored now: {0}")]
+    FailedLookup(String),
     #[error("{failed_count} of its {slot_count} slots are unreachable or damaged")]
     InsufficientRank {
         failed_count: usize,

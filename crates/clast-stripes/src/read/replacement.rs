@@ -11,6 +11,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use clast_metadata::{ChunkRef, ClusterView};
+use clast_planner::ChunkAddress;
 use futures::future::{Either, select, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -94,10 +95,27 @@ impl Fetcher {
         deadline: Instant,
     ) -> Result<SymbolMap, AttemptError> {
         let read = window.reads[0];
-        let fetch_replacement = || Box::pin(self.fetch_from_replacement(read, origin));
-        if self.is_released(&read.chunk) {
-            return (fetch_replacement().await).unwrap_or(Err(AttemptError::Released));
+        if !self.is_released(&read.chunk) {
+            let result = self.fetch_before_release(window, origin, deadline).await;
+            if result.is_ok() || !self.is_released(&read.chunk) {
+                return result;
+            }
         }
+        // No other way leads to the chunk, so the lookup waits for an election.
+        let lookup = (self.cluster.metadata).find_replacement_chunks(read.chunk.hash);
+        let addresses = (Box::pin(lookup).await)
+            .map_err(|error| AttemptError::FailedLookup(error.to_string()))?;
+        Box::pin(self.fetch_from_candidates(read, addresses, origin)).await
+    }
+
+    /// Fetches a `window` of one chunk from its own address, or from another if that fails or is likely to.
+    async fn fetch_before_release(
+        &self,
+        window: Window<'_>,
+        origin: ReadOrigin,
+        deadline: Instant,
+    ) -> Result<SymbolMap, AttemptError> {
+        let fetch_replacement = || Box::pin(self.fetch_from_replacement(window.reads[0], origin));
         let mut original = pin!(self.fetch_from_holders(window, origin, deadline));
         let result = tokio::select! {
             biased;
@@ -115,34 +133,46 @@ impl Fetcher {
         }
     }
 
-    /// Returns `None` if no other address has the chunk. The only error is an overload.
+    /// Returns `None` unless another address is found in time and has the chunk. The only error is an overload.
     async fn fetch_from_replacement(
         &self,
         read: ChunkRead,
         origin: ReadOrigin,
     ) -> Option<Result<SymbolMap, AttemptError>> {
-        let (chunk, profile) = (read.chunk, self.cluster.profile);
-        let lookup = self.cluster.metadata.find_replacement_chunks(chunk.hash);
+        let lookup = (self.cluster.metadata).find_replacement_chunks(read.chunk.hash);
         let addresses = timeout(LOOKUP_TIMEOUT, lookup).await.ok()?.ok()?;
+        let result = self.fetch_from_candidates(read, addresses, origin).await;
+        matches!(result, Ok(_) | Err(AttemptError::Overloaded)).then_some(result)
+    }
+
+    /// Fetches `read` from one of the other `addresses` of its chunk, or returns the error of the last one.
+    async fn fetch_from_candidates(
+        &self,
+        read: ChunkRead,
+        addresses: Vec<ChunkAddress>,
+        origin: ReadOrigin,
+    ) -> Result<SymbolMap, AttemptError> {
+        let (chunk, profile) = (read.chunk, self.cluster.profile);
         let mut candidates =
             Vec::from_iter((addresses.into_iter()).map(|address| ChunkRef { address, ..chunk }));
         candidates.retain(|candidate| *candidate != chunk && !self.is_released(candidate));
         candidates.retain(|candidate| candidate.address.length == chunk.address.length);
         candidates
             .sort_by_cached_key(|candidate| self.count_suspect_slots(candidate.address.volume));
+        let mut result = Err(AttemptError::Released);
         for chunk in candidates.into_iter().take(MAX_CANDIDATE_COUNT) {
             let (reads, deadline) = (
                 &[ChunkRead { chunk, ..read }],
                 Instant::now() + FETCH_TIMEOUT,
             );
-            let result = self
+            result = self
                 .fetch_from_holders(Window { profile, reads }, origin, deadline)
                 .await;
             if let Ok(_) | Err(AttemptError::Overloaded) = result {
-                return Some(result);
+                break;
             }
         }
-        None
+        result
     }
 
     fn is_released(&self, chunk: &ChunkRef) -> bool {
