@@ -4,7 +4,7 @@ from datetime import timedelta
 
 import pytest
 
-from support.raw_http import SignedRequest, get_error
+from support.raw_http import SignedRequest, get_error, send_request
 from support.s3 import expect_error, read_object
 
 DATA = b"0123456789"
@@ -37,10 +37,20 @@ def test_unsatisfiable_range(cluster, object_url, specification):
     assert response.headers["Content-Range"] == "bytes */10"
 
 
-@pytest.mark.parametrize("header", ["bytes=5-2", "bytes=0-1,4-5", "lines=1-2"])
-def test_malformed_or_multiple_range_is_refused(client, bucket, header):
-    with expect_error(400, "InvalidArgument"):
-        read_object(client, bucket, "key", Range=header)
+@pytest.mark.parametrize("header", ["bytes=5-2", "bytes=0-1,4-5", "lines=1-2", "bytes=", "0-1"])
+def test_malformed_or_multiple_range_is_ignored(client, bucket, header):
+    assert read_object(client, bucket, "key", Range=header) == DATA
+    for operation in (client.get_object, client.head_object):
+        response = operation(Bucket=bucket, Key="key", Range=header)
+        assert response["ResponseMetadata"]["HTTPStatusCode"] == 200
+        assert (response["ContentLength"], response.get("ContentRange")) == (len(DATA), None)
+
+
+def test_ignored_range_needs_the_same_permission(client, bucket, object_url):
+    headers = {"Range": "bytes=5-2"}
+    assert get_error(send_request("GET", object_url, headers)) == (403, "AccessDenied")
+    url = client.generate_presigned_url("get_object", {"Bucket": bucket, "Key": "key"})
+    assert send_request("GET", url, headers).data == DATA
 
 
 def test_ranges_of_an_empty_object(client, bucket):

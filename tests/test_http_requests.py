@@ -1,6 +1,7 @@
 """Unusual but valid requests, and clients that replay a request or keep resources."""
 
 import re
+import socket
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
@@ -18,7 +19,13 @@ from requests.auth import HTTPDigestAuth
 
 from support.cluster import wait_until
 from support.processes import get_pid
-from support.raw_http import REQUEST_TIMEOUT_SECONDS, SignedRequest, get_error, send_request
+from support.raw_http import (
+    REQUEST_TIMEOUT_SECONDS,
+    SignedRequest,
+    get_error,
+    receive_response,
+    send_request,
+)
 from support.s3 import MIB, Upload, read_object
 from support.waveforms import MIDNIGHT, Archive, generate_samples
 
@@ -200,6 +207,19 @@ def test_empty_upload_to_an_unknown_virtual_host_creates_no_bucket(cluster, clie
     assert "marker" not in [entry["Name"] for entry in client.list_buckets()["Buckets"]]
     # A path-style endpoint may start with the name of a bucket.
     assert SignedRequest(cluster, "PUT", url, headers).send().status == 200
+
+
+def test_half_closed_connection_gets_its_response(cluster, client, bucket, object_url):
+    def send_and_half_close(method: str, body: bytes, content_length: int):
+        connection = SignedRequest(cluster, method, object_url).begin(content_length, body)
+        connection.sock.shutdown(socket.SHUT_WR)
+        return receive_response(connection)
+
+    content = bytes(range(256)) * 20_000
+    assert send_and_half_close("PUT", content, len(content) + 1).status == 400
+    assert send_and_half_close("GET", b"", 0).status == 404
+    assert send_and_half_close("PUT", content, len(content)).status == 200
+    assert send_and_half_close("GET", b"", 0).data == content
 
 
 def test_slow_body_is_received_after_a_digest_challenge(slow_challenge):

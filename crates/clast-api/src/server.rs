@@ -272,6 +272,9 @@ impl Connection {
                     .timer(TokioTimer::new())
                     // Covers both the wait for the next request and the arrival of its headers.
                     .header_read_timeout(server.client_timeout)
+                    // A client may shut down its sending side after a request. One that has closed
+                    // both sides is therefore noticed only when its response is written.
+                    .half_close(true)
                     // Verified symbols go from their buffers to the socket without a copy.
                     .writev(true)
                     .serve_connection(TokioIo::new(&mut stream), service)

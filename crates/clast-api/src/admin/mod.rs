@@ -149,11 +149,13 @@ impl S3Route for AdminApi {
 
     async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {
         let result = async {
-            route_request(
-                &AdminRequest::receive(&self.gateway, request).await?,
-                &self.fdsn,
-            )
-            .await
+            let request = AdminRequest::receive(&self.gateway, request).await?;
+            // A command has all its arguments in its body, and is refused before it changes anything.
+            if request.method() != "GET" {
+                request.reject_unused_parameters()?;
+            }
+            let response = route_request(&request, &self.fdsn).await?;
+            request.reject_unused_parameters().map(|()| response)
         };
         let response = result.await.unwrap_or_else(create_error_response);
         Ok(convert_response(response))

@@ -1,6 +1,7 @@
 //! An authenticated request to the admin API.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,12 +9,14 @@ use bytes::Bytes;
 use clast_gateway::Gateway;
 use clast_metadata::{AccessKey, Permission};
 use http::Uri;
+use parking_lot::Mutex;
 use s3s::{Body, S3Request, S3Result, s3_error};
 use serde::de::DeserializeOwned;
 
 use super::PATH_PREFIX;
-use crate::query::find_parameter;
+use crate::query::{find_parameter, parse_parameters};
 use crate::s3::auth::{Requirement, authorize_request};
+use crate::s3::is_common_parameter;
 use crate::s3::lookup::require_bucket;
 
 const MAX_COMMAND_LENGTH: usize = 1 << 20;
@@ -22,6 +25,8 @@ const COMMAND_READ_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) struct AdminRequest<'a> {
     pub gateway: &'a Arc<Gateway>,
     signed: S3Request<Bytes>,
+    /// The query parameters that the handler has not looked up.
+    unused_parameters: Mutex<BTreeSet<String>>,
 }
 
 impl<'a> AdminRequest<'a> {
@@ -40,8 +45,11 @@ impl<'a> AdminRequest<'a> {
                     "cannot read a command of at most {MAX_COMMAND_LENGTH} bytes: {error}"
                 )
             })?;
+        let names = parse_parameters(&request.uri).map(|(name, _)| name.into_owned());
+        let names = names.filter(|name| !is_common_parameter(name)).collect();
         Ok(Self {
             gateway,
+            unused_parameters: Mutex::new(names),
             signed: request.map_input(|_| body),
         })
     }
@@ -50,7 +58,9 @@ impl<'a> AdminRequest<'a> {
         self.signed.method.as_str()
     }
 
-    pub fn uri(&self) -> &Uri {
+    /// Returns the URI, to a handler that checks all its query parameters itself.
+    pub fn delegate_parameters(&self) -> &Uri {
+        self.unused_parameters.lock().clear();
         &self.signed.uri
     }
 
@@ -63,7 +73,19 @@ impl<'a> AdminRequest<'a> {
 
     /// Returns the decoded query parameter `name`, if it is present.
     pub fn find_parameter(&self, name: &str) -> Option<Cow<'_, str>> {
+        self.unused_parameters.lock().remove(name);
         find_parameter(&self.signed.uri, name)
+    }
+
+    /// Fails if the request has a query parameter that has not been looked up.
+    pub fn reject_unused_parameters(&self) -> S3Result<()> {
+        match self.unused_parameters.lock().first() {
+            Some(name) => Err(s3_error!(
+                InvalidArgument,
+                "the query parameter {name:?} is not supported"
+            )),
+            None => Ok(()),
+        }
     }
 
     /// Returns the decoded query parameter `name`, which must be present.

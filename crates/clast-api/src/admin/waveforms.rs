@@ -18,7 +18,7 @@ pub(super) async fn select_records(
 ) -> S3Result<HttpResponse> {
     let key = request.authorize(Requirement::AnyKey).await?;
     Ok(services
-        .handle_signed_query(key, bucket, request.uri())
+        .handle_signed_query(key, bucket, request.delegate_parameters())
         .await)
 }
 

@@ -40,6 +40,14 @@ pub(super) async fn create_bucket(
 ) -> S3Result<dto::CreateBucketOutput> {
     reject_virtual_host_upload(gateway, domains, &request).await?;
     let input = request.input;
+    if (input.create_bucket_configuration).is_some_and(|configuration| {
+        configuration.bucket.is_some() || configuration.location.is_some()
+    }) {
+        return Err(s3_error!(
+            NotImplemented,
+            "CreateBucketConfiguration supports only LocationConstraint"
+        ));
+    }
     gateway
         .buckets()
         .create_bucket(&input.bucket)
@@ -112,6 +120,7 @@ pub(super) fn get_bucket_location(region: &str) -> dto::GetBucketLocationOutput 
 /// Lists the buckets that the caller may read.
 pub(super) async fn list_buckets(
     gateway: &Gateway,
+    region: &str,
     request: S3Request<dto::ListBucketsInput>,
 ) -> S3Result<dto::ListBucketsOutput> {
     let key = authorize_request(gateway, request.credentials.as_ref(), Requirement::AnyKey).await?;
@@ -119,10 +128,12 @@ pub(super) async fn list_buckets(
     let page_size = parse_page_size("max-buckets", input.max_buckets, MAX_BUCKETS_PER_PAGE)?;
     let prefix = input.prefix.as_deref().unwrap_or_default();
     let start_after = input.continuation_token.unwrap_or_default();
+    let is_region_selected = (input.bucket_region).is_none_or(|selected| selected == region);
 
     let mut buckets = gateway.buckets().list_buckets().await.map_s3_error()?;
     buckets.retain(|bucket| {
-        bucket.name.starts_with(prefix)
+        is_region_selected
+            && bucket.name.starts_with(prefix)
             && bucket.name > start_after
             && key.allows(&bucket.name, Permission::Read)
     });

@@ -21,7 +21,7 @@ use super::conditions::{check_commit, check_write_preconditions, requires_absent
 use super::error::MapS3Error;
 use super::lookup::require_bucket;
 use super::multipart::parse_upload_ref;
-use super::unsupported::reject_unsupported_headers;
+use super::unsupported::{reject_unknown_parameters, reject_unsupported_headers};
 use super::{ListedPart, checksum};
 use crate::accounting::update_record;
 use crate::query::find_parameter;
@@ -45,6 +45,7 @@ pub(super) async fn complete_upload(
     let requirement = Requirement::Bucket(&bucket, Permission::ReadWrite);
     authorize_request(gateway, request.credentials.as_ref(), requirement).await?;
     reject_unsupported_headers(headers)?;
+    reject_unknown_parameters("CompleteMultipartUpload", &request.uri)?;
     check_xml_length("CompleteMultipartUpload", headers)?;
     require_bucket(gateway, &bucket).await?;
 

@@ -53,6 +53,7 @@ use self::listing_budget::ListingBudget;
 use self::operations::Operations;
 use self::routes::CustomRoutes;
 pub(crate) use self::signature_v2::verify_signature_v2;
+pub(crate) use self::unsupported::is_common_parameter;
 use crate::request_body::BodyMonitor;
 
 /// A completion that lists 10,000 parts with SHA-512 checksums takes under 3 MiB.

@@ -50,7 +50,7 @@ impl S3 for Operations {
         &self,
         request: S3Request<dto::ListBucketsInput>,
     ) -> S3Result<S3Response<dto::ListBucketsOutput>> {
-        bucket::list_buckets(&self.gateway, restore_request(request))
+        bucket::list_buckets(&self.gateway, &self.region, restore_request(request))
             .await
             .map(S3Response::new)
     }

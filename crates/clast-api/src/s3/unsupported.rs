@@ -8,24 +8,59 @@ use super::guard::SIGNATURE_V2_PARAMETERS;
 use super::header_parameters::is_header_parameter;
 use crate::query::parse_parameters;
 
-const UNSUPPORTED_HEADER_PREFIXES: [&str; 7] = [
-    "x-amz-copy-source-server-side-encryption",
-    "x-amz-grant-",
-    "x-amz-object-lock-",
-    "x-amz-rename-",
-    "x-amz-server-side-encryption",
-    "x-amz-website-redirect-location",
-    "x-amz-write-offset-bytes",
+/// The `x-amz-*` headers that an operation implements, without that prefix.
+const IMPLEMENTED_HEADERS: [&str; 18] = [
+    "content-sha256",
+    "copy-source",
+    "copy-source-if-match",
+    "copy-source-if-modified-since",
+    "copy-source-if-none-match",
+    "copy-source-if-unmodified-since",
+    "copy-source-range",
+    "date",
+    "decoded-content-length",
+    "max-parts",
+    "metadata-directive",
+    "mp-object-size",
+    "object-attributes",
+    "part-number-marker",
+    "storage-class",
+    "tagging",
+    "tagging-directive",
+    "trailer",
 ];
+/// These describe the client or a proxy, or concern charges, deletions, annotations, restorations or
+/// ACLs, which do not exist. No value of theirs could change a result.
+const INERT_HEADERS: [&str; 13] = [
+    "api-version",
+    "bypass-governance-retention",
+    "cf-id",
+    "if-match-last-modified-time",
+    "if-match-size",
+    "mfa",
+    "object-annotation-directive",
+    "object-ownership",
+    "optional-object-attributes",
+    "request-payer",
+    "security-token",
+    "te",
+    "user-agent",
+];
+const HEADER_PREFIXES: [&str; 3] = ["checksum-", "meta-", "sdk-"];
 
+/// Fails if `headers` have an `x-amz-*` header that is not known to be implemented or inert.
 pub(super) fn reject_unsupported_headers(headers: &HeaderMap) -> S3Result<()> {
     for (name, value) in headers.iter().filter(|(_, value)| !value.is_empty()) {
-        let is_supported = match name.as_str() {
-            "x-amz-acl" => value == "private" || value == "bucket-owner-full-control",
-            "x-amz-bucket-object-lock-enabled" => value.as_bytes().eq_ignore_ascii_case(b"false"),
-            name => !UNSUPPORTED_HEADER_PREFIXES
-                .iter()
-                .any(|prefix| name.starts_with(prefix)),
+        let is_supported = match name.as_str().strip_prefix("x-amz-") {
+            None => true,
+            Some("acl") => value == "private" || value == "bucket-owner-full-control",
+            Some("bucket-namespace") => value == "global",
+            Some("bucket-object-lock-enabled") => value.as_bytes().eq_ignore_ascii_case(b"false"),
+            Some(name) => {
+                IMPLEMENTED_HEADERS.contains(&name)
+                    || INERT_HEADERS.contains(&name)
+                    || (HEADER_PREFIXES.iter()).any(|prefix| name.starts_with(prefix))
+            }
         };
         if !is_supported {
             return Err(s3_error!(
@@ -54,28 +89,75 @@ pub(super) fn reject_write_ranges(operation: &str, headers: &HeaderMap) -> S3Res
     Ok(())
 }
 
-/// s3s ignores a subresource that it does not know. `PUT /bucket/key?annotation` would become a
-/// PutObject, which permanently stores the annotation under that key.
-pub(super) fn reject_unknown_parameters(operation: &str, uri: &Uri) -> S3Result<()> {
-    let known_prefixes: &[&str] = match operation {
-        "PutObject" | "CopyObject" | "CreateBucket" => &[],
-        "GetObject" | "HeadObject" => &["partNumber", "response-", "versionId"],
-        // A listing for a host outside `domains` would otherwise look like that of an empty bucket.
+/// Returns the subresources and query parameters that `operation` implements.
+fn list_parameters(operation: &str) -> &'static [&'static str] {
+    match operation {
+        "AbortMultipartUpload" | "CompleteMultipartUpload" => &["uploadId"],
+        "CreateMultipartUpload" => &["uploads"],
+        "DeleteObject" => &["versionId"],
+        "DeleteObjects" => &["delete"],
+        "GetBucketLocation" => &["location"],
+        "GetObject" | "HeadObject" => &[
+            "partNumber",
+            "response-cache-control",
+            "response-content-disposition",
+            "response-content-encoding",
+            "response-content-language",
+            "response-content-type",
+            "response-expires",
+            "versionId",
+        ],
+        "GetObjectAttributes" => &["attributes", "versionId"],
+        "GetObjectTagging" => &["tagging", "versionId"],
         "ListBuckets" => &[
             "bucket-region",
             "continuation-token",
             "max-buckets",
             "prefix",
         ],
+        "ListMultipartUploads" => &[
+            "delimiter",
+            "encoding-type",
+            "key-marker",
+            "max-uploads",
+            "prefix",
+            "upload-id-marker",
+            "uploads",
+        ],
         "ListObjects" => &["delimiter", "encoding-type", "marker", "max-keys", "prefix"],
-        _ => return Ok(()),
-    };
+        "ListObjectsV2" => &[
+            "continuation-token",
+            "delimiter",
+            "encoding-type",
+            "fetch-owner",
+            "list-type",
+            "max-keys",
+            // `mc` offers this extension of MinIO to every server, and expects a plain listing from others.
+            "metadata",
+            "prefix",
+            "start-after",
+        ],
+        "ListParts" => &["max-parts", "part-number-marker", "uploadId"],
+        "UploadPart" | "UploadPartCopy" => &["partNumber", "uploadId"],
+        _ => &[],
+    }
+}
+
+/// Returns whether any request may have the query parameter `name`: a part of a signature, a header,
+/// or a name that starts with `x-`, which S3 leaves to clients.
+pub(crate) fn is_common_parameter(name: &str) -> bool {
+    name.starts_with("x-")
+        || name.starts_with("X-")
+        || is_header_parameter(name)
+        || SIGNATURE_V2_PARAMETERS.contains(&name)
+}
+
+/// s3s ignores a subresource that it does not know, and routes by the remaining ones.
+/// `PUT /bucket/key?annotation` would become a PutObject, and `GET /bucket/key?part&uploadId` a ListParts.
+pub(super) fn reject_unknown_parameters(operation: &str, uri: &Uri) -> S3Result<()> {
+    let known_names = list_parameters(operation);
     for (name, _) in parse_parameters(uri) {
-        let is_extension = name.starts_with("x-")
-            || name.starts_with("X-")
-            || is_header_parameter(&name)
-            || SIGNATURE_V2_PARAMETERS.contains(&&*name);
-        if !is_extension && !known_prefixes.iter().any(|prefix| name.starts_with(prefix)) {
+        if !known_names.contains(&&*name) && !is_common_parameter(&name) {
             return Err(s3_error!(
                 NotImplemented,
                 "the query parameter {name:?} is not supported"

@@ -1,14 +1,15 @@
 //! Requests with a valid header that s3s 0.14 refuses to parse: UTF-8 in a stored header, a list in
-//! several lines, or a date in another form than the preferred one.
+//! several lines, or a date in another form than the preferred one. A `Range` that is not a single byte
+//! range takes the same path, because RFC 9110 has it ignored.
 //!
 //! s3s verifies the signature of such a header first, and no hook can change a request between those
 //! steps. So a custom route takes the verified request, and passes it without its signature and those
 //! headers to a second service, whose handlers restore them.
 
-use http::header::AUTHORIZATION;
+use http::header::{AUTHORIZATION, RANGE};
 use http::{Extensions, HeaderMap, HeaderValue, Uri};
 use s3s::auth::Credentials;
-use s3s::dto::{Timestamp, TimestampFormat};
+use s3s::dto::{Range, Timestamp, TimestampFormat};
 use s3s::service::S3Service;
 use s3s::{Body, HttpRequest, S3Request, S3Response, S3Result, s3_error};
 
@@ -50,6 +51,14 @@ fn list_refused_headers(headers: &HeaderMap) -> impl Iterator<Item = &'static st
     (STORED_HEADERS.into_iter().filter(has_utf8))
         .chain(LIST_HEADERS.into_iter().filter(is_repeated))
         .chain(DATE_HEADERS.into_iter().filter(has_other_date))
+        .chain(has_ignored_range(headers).then_some("range"))
+}
+
+fn has_ignored_range(headers: &HeaderMap) -> bool {
+    let mut values = headers.get_all(RANGE).iter();
+    values.next().is_some_and(|value| {
+        values.next().is_some() || !value.to_str().is_ok_and(|text| Range::parse(text).is_ok())
+    })
 }
 
 fn is_refused_parameter(name: &str, value: &str) -> bool {
