@@ -3,14 +3,16 @@
 //! `CLAST_KERNEL` selects the kernel. Inputs are contiguous 4 MiB chunks, so symbols are exactly
 //! 128 KiB apart. "Warm" repeats one chunk; "cold" cycles through 256 MiB, so inputs come from memory.
 
+use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clast_buffer::Buffer;
 use clast_codec::{
-    AuditProver, AuditSeed, DecodePlan, Encoder, Kernel, Matrix, Profile, Tag, TagKey, certify,
-    certify_update, draw_certified_matrix, draw_combination, hash_symbol, multiply, split_chunk,
+    AuditProver, AuditSeed, DecodePlan, Encoder, Kernel, Layout, Matrix, Profile, Tag, TagKey,
+    certify, certify_update, draw_certified_matrix, draw_fresh_row, hash_symbol, multiply,
+    split_chunk,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -19,6 +21,7 @@ const PROFILE: Profile = Profile::DEFAULT;
 const COLD_CHUNK_COUNT: usize = 64;
 const MIN_DURATION: Duration = Duration::from_millis(200);
 const MIN_SAMPLE_COUNT: usize = 15;
+const REDRAW_COUNT: usize = 10_000;
 
 struct Runner {
     filter: String,
@@ -91,8 +94,11 @@ fn measure_kernels(runner: &Runner, rng: &mut impl Rng) {
 
 fn measure_coding(runner: &Runner, matrix: &Matrix, rng: &mut impl Rng) {
     let symbol_count = PROFILE.symbol_count();
-    let encoder = Encoder::new(PROFILE.group_layout(), matrix);
-    runner.report_throughput("encode", symbol_count, |symbols| encoder.encode(symbols));
+    for layout in PROFILE.iter_layouts() {
+        let encoder = Encoder::new(layout, &draw_certified_matrix(layout, rng));
+        let name = format!("encode {}", layout.kind());
+        runner.report_throughput(&name, symbol_count, |symbols| encoder.encode(symbols));
+    }
 
     let dense = Matrix::from_rows(
         symbol_count,
@@ -146,22 +152,40 @@ fn measure_integrity(runner: &Runner, matrix: &Matrix, rng: &mut impl Rng) {
     }
 }
 
-fn measure_certifier(runner: &Runner, matrix: &Matrix, rng: &mut impl Rng) {
-    runner.report_latency("certify", || {
-        certify(PROFILE.group_layout(), matrix).expect("the matrix is certified")
+fn measure_certifier(runner: &Runner, layout: Layout, rng: &mut impl Rng) {
+    let (kind, mut matrix) = (layout.kind(), draw_certified_matrix(layout, rng));
+    runner.report_latency(&format!("certify {kind}"), || {
+        certify(layout, &matrix).expect("the matrix is certified")
     });
-    let helper_rows = Vec::from_iter(
-        PROFILE
-            .group_layout()
-            .group_slots(0)
-            .skip(1)
-            .map(|slot| matrix.row(slot)),
-    );
-    let mut updated = matrix.clone();
-    updated.set_row(0, &draw_combination(&helper_rows, rng));
-    runner.report_latency("certify one changed row", || {
-        certify_update(PROFILE.group_layout(), matrix, &updated).expect("the seeded draw passes")
-    });
+    if !format!("certify {kind} redraws").contains(&runner.filter) {
+        return;
+    }
+    // Each accepted row stays, as in a volume that is repaired many times.
+    let slots = (0..layout.slot_count()).filter(|&slot| layout.cross_group_of(slot).is_none());
+    let mut samples = BTreeMap::<_, [Vec<Duration>; 2]>::new();
+    for slot in slots.cycle().take(REDRAW_COUNT) {
+        let mut updated = matrix.clone();
+        updated.set_row(slot, &draw_fresh_row(layout, &matrix, slot, rng));
+        let start = Instant::now();
+        let is_accepted = certify_update(layout, &matrix, &updated).is_ok();
+        let group_size = layout.group_slots(layout.group_of(slot)).len();
+        samples.entry(group_size).or_default()[usize::from(is_accepted)].push(start.elapsed());
+        if is_accepted {
+            matrix = updated;
+        }
+    }
+    for (group_size, durations) in samples {
+        print!("certify {kind} redraws, group of {group_size}:");
+        for (verdict, mut durations) in ["rejected", "accepted"].into_iter().zip(durations) {
+            durations.sort_unstable();
+            let median = durations
+                .get(durations.len() / 2)
+                .copied()
+                .unwrap_or_default();
+            print!("  {} {verdict}, median {median:.2?}", durations.len());
+        }
+        println!();
+    }
 }
 
 fn main() {
@@ -184,5 +208,7 @@ fn main() {
     measure_kernels(&runner, &mut rng);
     measure_coding(&runner, &matrix, &mut rng);
     measure_integrity(&runner, &matrix, &mut rng);
-    measure_certifier(&runner, &matrix, &mut rng);
+    for layout in PROFILE.iter_layouts() {
+        measure_certifier(&runner, layout, &mut rng);
+    }
 }

@@ -139,10 +139,16 @@ impl Profile {
 
 impl Layout {
     pub(crate) const fn with_grid(profile: Profile, shape: GridShape) -> Self {
-        Self {
+        let layout = Self {
             profile,
             grid: Some(shape),
-        }
+        };
+        let outside_count = layout.max_group_size() - shape.cross_group_count;
+        assert!(
+            2 * shape.site_tolerance + outside_count <= profile.tolerance(),
+            "tolerance must imply site_tolerance"
+        );
+        layout
     }
 
     /// The profile that has this layout.
@@ -169,6 +175,10 @@ impl Layout {
     }
 
     /// The number of losses beyond any whole group that a certified matrix survives, if that is certified.
+    ///
+    /// It follows from the tolerance. After the loss of a group and `s` other slots, cross groups
+    /// restore all but `s` of the group's slots that are in one. That leaves `2 * s` losses, and
+    /// the group's slots outside the cross groups.
     pub const fn site_tolerance(self) -> Option<usize> {
         match self.grid {
             Some(shape) => Some(shape.site_tolerance),

@@ -15,12 +15,14 @@
 //!    table finds. `plan` chooses the prefixes so that this pass replaces the largest factors of the
 //!    count, and `search` enumerates them.
 //! 4. If a superset of a loss is independent, so is the loss. Prefixes are therefore replaced by a
-//!    few larger sets that `cover` them all. The rare dependent one is decided in `superset`.
+//!    few larger sets that `cover` them all. The rare dependent one is decided by the weight
+//!    of its codeword or, if it has several, in `superset`.
+//!
+//! The search treats the checks of a grid's cross groups as global ones.
 
 mod cover;
 mod plan;
 mod search;
-mod site;
 mod superset;
 mod table;
 #[cfg(test)]
@@ -54,7 +56,7 @@ pub enum CertifyError {
         /// The first such cross group.
         cross_group: usize,
     },
-    /// A loss that [`Layout::is_tolerated`] makes chunks undecodable.
+    /// A loss within the tolerance makes chunks undecodable.
     #[error("the rank is below symbol_count without slots {slots:?}")]
     FatalLoss {
         /// One such loss, in ascending order. It is empty if the whole matrix lacks full rank.
@@ -63,8 +65,8 @@ pub enum CertifyError {
 }
 
 /// Proves that the rows of each group and cross group have exactly one dependency, with no zero
-/// coefficient, and that `matrix` keeps full rank without any `tolerance` rows, and without any
-/// whole group and `site_tolerance` other rows.
+/// coefficient, and that `matrix` keeps full rank without any `tolerance` rows. That implies
+/// [`Layout::site_tolerance`].
 ///
 /// The answer is exact and deterministic, and does not depend on the [`Kernel`].
 pub fn certify(layout: Layout, matrix: &Matrix) -> Result<(), CertifyError> {
@@ -105,10 +107,6 @@ fn certify_with_kernel(
     check_shape(layout, matrix)?;
     let local_coefficients = compute_group_coefficients(layout, matrix)?;
     let mut checks = compute_checks(matrix)?;
-    if let Some(slots) = site::find_fatal_site_loss(kernel, layout, &checks) {
-        let slots = slots.iter().collect();
-        return Err(CertifyError::FatalLoss { slots });
-    }
     // The last row of a group depends on earlier rows, so it occurs in exactly one dependency,
     // which the group's local check replaces. The others are the global checks.
     checks.retain(|check| layout.iter_groups().all(|slots| check[slots.end - 1] == 0));

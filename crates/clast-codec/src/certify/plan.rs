@@ -112,10 +112,17 @@ impl Planner {
 
     fn build_plan(mut self) -> Plan {
         self.enumerate_shapes(&mut Vec::new(), self.layout.tolerance());
-        let passes = std::mem::take(&mut self.passes)
+        let mut passes: Vec<Pass> = std::mem::take(&mut self.passes)
             .into_iter()
             .map(|(shape, groups)| self.build_pass(&shape, groups))
             .collect();
+        // Losses in few groups are both the cheapest to search and the most likely to be fatal.
+        passes.sort_by_key(|pass| {
+            pass.levels
+                .iter()
+                .map(|level| level.blocks.len())
+                .product::<usize>()
+        });
         Plan {
             pairs: self.pairs,
             passes,

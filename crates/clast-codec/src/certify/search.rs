@@ -1,12 +1,15 @@
 //! Depth-first enumeration of prefixes, with a hash table for the last two differences.
 
-use std::ops::ControlFlow;
+use std::ops::{BitOr, ControlFlow};
+
+use arrayvec::ArrayVec;
 
 use super::plan::{Level, Plan};
 use super::superset::{SlotMask, check_superset};
 use super::table::Table;
 use crate::kernel::LINE_LENGTH;
-use crate::{Kernel, Layout};
+use crate::profile::MAX_SLOT_COUNT;
+use crate::{Kernel, Layout, SlotSet};
 
 /// Returns the slots of a fatal loss, if `plan` covers one.
 pub(super) fn find_fatal_loss(
@@ -15,10 +18,6 @@ pub(super) fn find_fatal_loss(
     checks: &[Vec<u8>],
     plan: &Plan,
 ) -> Option<Vec<usize>> {
-    let table = Table::new(checks.len(), plan.pairs.len(), |row, column| {
-        let [first, second] = plan.pairs[column];
-        checks[row][first] ^ checks[row][second]
-    });
     let mut search = Search {
         kernel,
         layout,
@@ -28,7 +27,8 @@ pub(super) fn find_fatal_loss(
             .iter()
             .map(|[first, second]| 1 << first | 1 << second)
             .collect(),
-        tables: vec![table; checks.len() + 1],
+        tables: vec![Table::new(checks, &plan.pairs); checks.len() + 1],
+        pivots: vec![(0, 0); checks.len()],
         candidates: Vec::new(),
         max_added_slots: 0,
         keys: vec![[0; LINE_LENGTH]; plan.pairs.len().div_ceil(LINE_LENGTH)],
@@ -83,6 +83,8 @@ struct Prefix {
     slots: SlotMask,
     /// The rank of the slots' differences.
     rank: usize,
+    /// Whether some codeword lies within `slots`.
+    is_dependent: bool,
 }
 
 /// Every method breaks with the slots of a fatal loss.
@@ -94,6 +96,8 @@ struct Search<'a> {
     pair_masks: Vec<SlotMask>,
     /// `tables[rank]` is the quotient by the current prefix of that rank.
     tables: Vec<Table>,
+    /// The column and the row of `tables[rank]` whose elimination gave `tables[rank + 1]`.
+    pivots: Vec<(usize, usize)>,
     /// The columns that can extend the current prefix.
     candidates: Vec<usize>,
     max_added_slots: usize,
@@ -130,9 +134,13 @@ impl Search<'_> {
         match table.find_pivot(column) {
             Some(pivot) => {
                 table.eliminate_column(self.kernel, column, pivot, &mut outputs[0]);
+                self.pivots[prefix.rank] = (column, pivot);
                 prefix.rank += 1;
             }
-            None => check_superset(self.layout, self.checks, prefix.slots)?,
+            None => {
+                self.check_dependency(prefix, &[(column, 1)])?;
+                prefix.is_dependent = true;
+            }
         }
         ControlFlow::Continue(prefix)
     }
@@ -156,8 +164,7 @@ impl Search<'_> {
 
     /// Compares `column` in full with zero and with the `earlier` candidates that have its key.
     ///
-    /// A zero column is also dependent together with any other, but a codeword that involves the
-    /// other one makes that zero too, and then their keys are equal.
+    /// A zero column is also dependent together with a nonzero one, but no codeword involves the latter.
     #[inline(never)]
     fn check_duplicate(
         &self,
@@ -166,20 +173,51 @@ impl Search<'_> {
         earlier: &[usize],
     ) -> ControlFlow<Vec<usize>> {
         let (table, keys) = (&self.tables[prefix.rank], self.keys.as_flattened());
-        if table.find_pivot(column).is_none() {
-            check_superset(
-                self.layout,
-                self.checks,
-                prefix.slots | self.pair_masks[column],
-            )?;
+        let pivot = table.find_pivot(column);
+        if pivot.is_none() {
+            self.check_dependency(prefix, &[(column, 1)])?;
         }
         for &other in earlier.iter().filter(|&&other| keys[other] == keys[column]) {
             let added = (self.pair_masks[column] | self.pair_masks[other]) & !prefix.slots;
-            if added.count_ones() as usize <= self.max_added_slots
-                && table.are_dependent(column, other)
-            {
+            if added.count_ones() as usize > self.max_added_slots {
+                continue;
+            }
+            if let Some(pivot) = pivot {
+                if let Some(ratio @ 1..) = table.find_ratio(column, pivot, other) {
+                    self.check_dependency(prefix, &[(column, ratio), (other, 1)])?;
+                }
+            } else if table.find_pivot(other).is_none() {
                 check_superset(self.layout, self.checks, prefix.slots | added)?;
             }
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// Decides the only dependency modulo `prefix` among the columns of `terms`, which are pairs of
+    /// a column and its weight. If `prefix` is independent, back substitution gives the only codeword.
+    fn check_dependency(&self, prefix: Prefix, terms: &[(usize, u8)]) -> ControlFlow<Vec<usize>> {
+        if prefix.is_dependent {
+            let masks = terms.iter().map(|&(column, _)| self.pair_masks[column]);
+            return check_superset(
+                self.layout,
+                self.checks,
+                masks.fold(prefix.slots, BitOr::bitor),
+            );
+        }
+        let mut terms = ArrayVec::<_, MAX_SLOT_COUNT>::from_iter(terms.iter().copied());
+        for (table, &(column, row)) in self.tables.iter().zip(&self.pivots[..prefix.rank]).rev() {
+            terms.push((column, table.solve_weight(column, row, &terms)));
+        }
+        let (mut codeword, mut slots) = ([0; MAX_SLOT_COUNT], SlotSet::EMPTY);
+        for (column, weight) in terms {
+            for slot in SlotSet(self.pair_masks[column]).iter() {
+                codeword[slot] ^= weight;
+                slots.insert(slot);
+            }
+        }
+        let support = slots.iter().filter(|&slot| codeword[slot] != 0);
+        if support.clone().count() <= self.layout.tolerance() {
+            return ControlFlow::Break(support.collect());
         }
         ControlFlow::Continue(())
     }

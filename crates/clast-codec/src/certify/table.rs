@@ -1,10 +1,10 @@
-//! Columns of a check matrix, modulo the columns of a prefix.
+//! The differences between points, modulo the differences of a prefix.
 
 use crate::kernel::{Aligned, Elimination, LINE_LENGTH, Line, Ratios};
 use crate::profile::MAX_SLOT_COUNT;
 use crate::{Kernel, field};
 
-/// A matrix with one row per remaining check and one column per slot or pair of slots.
+/// A matrix with one row per remaining check and one column per pair of slots.
 #[derive(Clone)]
 pub(super) struct Table {
     lines: Vec<Line>,
@@ -13,23 +13,19 @@ pub(super) struct Table {
 }
 
 impl Table {
-    pub(super) fn new(
-        row_count: usize,
-        column_count: usize,
-        get_element: impl Fn(usize, usize) -> u8,
-    ) -> Self {
-        let lines_per_row = column_count.div_ceil(LINE_LENGTH);
-        let mut lines = vec![Aligned([0; LINE_LENGTH]); row_count * lines_per_row];
-        for row in 0..row_count {
-            for column in 0..column_count {
+    pub(super) fn new(checks: &[Vec<u8>], pairs: &[[usize; 2]]) -> Self {
+        let lines_per_row = pairs.len().div_ceil(LINE_LENGTH);
+        let mut lines = vec![Aligned([0; LINE_LENGTH]); checks.len() * lines_per_row];
+        for (row, check) in checks.iter().enumerate() {
+            for (column, &[first, second]) in pairs.iter().enumerate() {
                 lines[row * lines_per_row + column / LINE_LENGTH].0[column % LINE_LENGTH] =
-                    get_element(row, column);
+                    check[first] ^ check[second];
             }
         }
         Self {
             lines,
             lines_per_row,
-            row_count,
+            row_count: checks.len(),
         }
     }
 
@@ -86,16 +82,22 @@ impl Table {
         }
     }
 
-    /// Whether the columns `left` and `right` are linearly dependent.
-    pub(super) fn are_dependent(&self, left: usize, right: usize) -> bool {
-        self.find_pivot(left).is_none_or(|pivot| {
-            let ratio = field::multiply(
-                field::invert(self.get_element(pivot, left)),
-                self.get_element(pivot, right),
-            );
-            (0..self.row_count).rev().all(|row| {
-                field::multiply(ratio, self.get_element(row, left)) == self.get_element(row, right)
-            })
-        })
+    /// Returns the factor by which the column `right` is a multiple of `left`, if it is one. `left`
+    /// is nonzero in the row `pivot`.
+    pub(super) fn find_ratio(&self, left: usize, pivot: usize, right: usize) -> Option<u8> {
+        let ratio = self.solve_weight(left, pivot, &[(right, 1)]);
+        let is_multiple = (0..self.row_count).rev().all(|row| {
+            field::multiply(ratio, self.get_element(row, left)) == self.get_element(row, right)
+        });
+        is_multiple.then_some(ratio)
+    }
+
+    /// Returns the weight with which `column` cancels, in the row `pivot`, the sum of `terms`, which
+    /// are pairs of a column and its weight.
+    pub(super) fn solve_weight(&self, column: usize, pivot: usize, terms: &[(usize, u8)]) -> u8 {
+        let sum = terms.iter().fold(0, |sum, &(column, weight)| {
+            sum ^ field::multiply(weight, self.get_element(pivot, column))
+        });
+        field::multiply(field::invert(self.get_element(pivot, column)), sum)
     }
 }

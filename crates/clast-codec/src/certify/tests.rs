@@ -1,12 +1,13 @@
 //! The certifier against plain enumeration, and against codewords planted in larger codes.
 
+mod grid;
+
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::Profile;
-use crate::{combine_rows, draw_certified_matrix, draw_combination, draw_matrix};
+use crate::{Profile, SlotSet, combine_rows, draw_certified_matrix, draw_fresh_row, draw_matrix};
 
 /// (symbol count, group count, group size, tolerance) for which random draws often pass and fail.
 const MARGINAL_CODES: [[usize; 4]; 6] = [
@@ -46,14 +47,12 @@ fn list_subsets(slot_count: usize, size: usize) -> impl Iterator<Item = Vec<usiz
 }
 
 fn certify_by_enumeration(layout: Layout, matrix: &Matrix) -> bool {
-    let groups_are_valid = (0..layout.slot_count()).all(|slot| {
-        let group = layout.group_slots(layout.group_of(slot));
-        let others = matrix.select_rows(group.clone().filter(|&other| other != slot));
-        [others, matrix.select_rows(group)]
-            .iter()
-            .all(|rows| rows.compute_rank() == layout.max_group_size() - 1)
+    let checks_are_valid = layout.iter_local_checks().all(|check| {
+        let subsets = check.iter().map(|slot| check - SlotSet::from_iter([slot]));
+        (subsets.chain([check]))
+            .all(|slots| matrix.select_rows(slots.iter()).compute_rank() == check.len() - 1)
     });
-    groups_are_valid
+    checks_are_valid
         && !list_subsets(layout.slot_count(), layout.tolerance())
             .any(|loss| is_fatal(matrix, &loss))
 }
@@ -91,23 +90,18 @@ fn certify_with_every_kernel(layout: Layout, matrix: &Matrix) -> Result<(), Cert
     verdicts[0].clone()
 }
 
+fn iter_mintable_slots(layout: Layout) -> impl Iterator<Item = usize> {
+    (0..layout.slot_count()).filter(move |&slot| layout.cross_group_of(slot).is_none())
+}
+
 fn replace_with_fresh_row(
     layout: Layout,
     matrix: &Matrix,
     slot: usize,
     rng: &mut impl Rng,
 ) -> Matrix {
-    let helpers = layout
-        .group_slots(layout.group_of(slot))
-        .filter(|&helper| helper != slot);
     let mut updated = matrix.clone();
-    updated.set_row(
-        slot,
-        &draw_combination(
-            &Vec::from_iter(helpers.map(|helper| matrix.row(helper))),
-            rng,
-        ),
-    );
+    updated.set_row(slot, &draw_fresh_row(layout, matrix, slot, rng));
     updated
 }
 
@@ -157,9 +151,13 @@ fn draw_support(layout: Layout, partition: &[usize], rng: &mut impl Rng) -> Vec<
 
 #[test]
 fn verdicts_match_enumeration() {
+    check_draws_by_enumeration(MARGINAL_CODES.map(create_layout));
+}
+
+fn check_draws_by_enumeration(layouts: [Layout; 6]) {
     const DRAW_COUNT: usize = 100;
     let mut rng = ChaCha8Rng::seed_from_u64(1);
-    for layout in MARGINAL_CODES.map(create_layout) {
+    for layout in layouts {
         let mut pass_count = 0;
         for _ in 0..DRAW_COUNT {
             let matrix = draw_matrix(layout, &mut rng);
@@ -219,12 +217,16 @@ fn verdicts_on_sparse_matrices_match_enumeration() {
 
 #[test]
 fn update_verdicts_match_enumeration() {
+    check_updates_by_enumeration(MARGINAL_CODES.map(create_layout));
+}
+
+fn check_updates_by_enumeration(layouts: [Layout; 6]) {
     let mut rng = ChaCha8Rng::seed_from_u64(3);
     let mut rejection_count = 0;
-    for layout in MARGINAL_CODES.map(create_layout) {
+    for layout in layouts {
         let mut matrix = draw_certified_matrix(layout, &mut rng);
         for changed_count in [0, 1, 1, 1, 1, 2].repeat(20) {
-            let slots = (0..layout.slot_count()).choose_multiple(&mut rng, changed_count);
+            let slots = iter_mintable_slots(layout).choose_multiple(&mut rng, changed_count);
             let updated = slots.into_iter().fold(matrix.clone(), |matrix, slot| {
                 replace_with_fresh_row(layout, &matrix, slot, &mut rng)
             });

@@ -1,6 +1,6 @@
 use clast_codec::{
-    DecodeError, DecodePlan, Encoder, Matrix, Profile, RankTracker, certify_update, combine_rows,
-    draw_certified_matrix, draw_combination, draw_matrix, solve_weights, split_chunk,
+    DecodeError, DecodePlan, Encoder, Layout, Matrix, Profile, RankTracker, certify_update,
+    combine_rows, draw_certified_matrix, draw_combination, draw_matrix, solve_weights, split_chunk,
 };
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -8,11 +8,12 @@ use rand::seq::SliceRandom;
 use crate::{create_rng, draw_chunk, select_payloads};
 
 /// Encodes a random chunk, drops `tolerance` random fragments and decodes it.
-fn check_round_trip(profile: Profile, matrix: &Matrix, length: usize, rng: &mut impl Rng) {
+fn check_round_trip(layout: Layout, matrix: &Matrix, length: usize, rng: &mut impl Rng) {
+    let profile = layout.profile();
     let chunk = draw_chunk(length, rng);
     let symbols = split_chunk(profile, &chunk);
     let all_symbols = Vec::from_iter(0..profile.symbol_count());
-    let fragments = Encoder::new(profile.group_layout(), matrix).encode(&symbols);
+    let fragments = Encoder::new(layout, matrix).encode(&symbols);
     let expected = Vec::from_iter(
         matrix
             .rows()
@@ -20,7 +21,7 @@ fn check_round_trip(profile: Profile, matrix: &Matrix, length: usize, rng: &mut 
     );
     assert!(fragments == expected, "wrong fragments for length {length}");
 
-    let mut slots = Vec::from_iter(0..profile.group_layout().slot_count());
+    let mut slots = Vec::from_iter(0..layout.slot_count());
     slots.shuffle(rng);
     let plan = DecodePlan::new(matrix, &slots[profile.tolerance()..], &all_symbols).unwrap();
     let decoded = plan
@@ -36,9 +37,12 @@ fn check_round_trip(profile: Profile, matrix: &Matrix, length: usize, rng: &mut 
 #[test]
 fn chunks_of_any_length_survive_the_tolerated_losses() {
     let mut rng = create_rng(1);
-    for profile in [Profile::SMALL, Profile::DEFAULT] {
-        let matrix = draw_certified_matrix(profile.group_layout(), &mut rng);
-        let size = profile.chunk_size();
+    for layout in [Profile::SMALL, Profile::DEFAULT]
+        .into_iter()
+        .flat_map(Profile::iter_layouts)
+    {
+        let matrix = draw_certified_matrix(layout, &mut rng);
+        let size = layout.profile().chunk_size();
         for length in [
             0,
             1,
@@ -51,7 +55,7 @@ fn chunks_of_any_length_survive_the_tolerated_losses() {
             size - 1,
             size,
         ] {
-            check_round_trip(profile, &matrix, length, &mut rng);
+            check_round_trip(layout, &matrix, length, &mut rng);
         }
     }
 }
@@ -74,7 +78,7 @@ fn code_works_with_no_unit_row_left() {
         assert_eq!(matrix.unit_symbol(slot), None);
     }
     certify_update(profile.group_layout(), &original, &matrix).unwrap();
-    check_round_trip(profile, &matrix, 1_000_000, &mut rng);
+    check_round_trip(profile.group_layout(), &matrix, 1_000_000, &mut rng);
 }
 
 #[test]
@@ -96,7 +100,7 @@ fn every_accepted_small_profile_has_a_working_code() {
             });
             let profile = profiles.last().unwrap();
             check_round_trip(
-                profile,
+                profile.group_layout(),
                 &draw_certified_matrix(profile.group_layout(), &mut rng),
                 100,
                 &mut rng,
