@@ -5,6 +5,8 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from support.backups import (
     NARROW_PROFILE,
     NODE_NAMES,
@@ -139,7 +141,10 @@ def test_gateway_that_starts_without_many_nodes_frees_space(start_small_cluster)
         assert "unchecked_history" not in get_notices(cluster)
 
 
-def test_finalization_keeps_a_tail_whose_holders_have_just_returned(start_small_cluster, tmp_path):
+@pytest.mark.parametrize("returns_first", [True, False])
+def test_finalization_keeps_a_tail_whose_holders_return(
+    start_small_cluster, tmp_path, returns_first
+):
     with start_small_cluster(
         *CLUSTER_OPTIONS, node_count=9, profile=NARROW_PROFILE, CLAST_MAX_ACTIVE_VOLUMES="1"
     ) as cluster:
@@ -155,13 +160,19 @@ def test_finalization_keeps_a_tail_whose_holders_have_just_returned(start_small_
         restore_backup(cluster, tmp_path)
         cluster.run_dev_command("start", *(set(NODE_NAMES) - absent_nodes))
         cluster.run_dev_command("start", "gateway-0")
-        wait_for_service_or_proof(cluster, "archive/before")
+        is_served = wait_for_service_or_proof(cluster, "archive/before")
 
-        cluster.run_dev_command("start", *absent_nodes)
+        if returns_first:
+            cluster.run_dev_command("start", *absent_nodes)
         cluster.run_command("volume", "finalize", "1", "--accept-data-loss")
+        if not returns_first:
+            if is_served:
+                assert send_request(cluster, "HEAD", "archive/after").status == 404
+            cluster.run_dev_command("start", *absent_nodes)
 
-        def is_history_lost() -> bool:
-            assert get_status_code(cluster, "HEAD", "archive/after") == 503
-            return "lost_history" in get_notices(cluster)
-
-        wait_until(is_history_lost, "the gateway has the proof")
+        wait_until(lambda: "lost_history" in get_notices(cluster), "the gateway has the proof")
+        assert get_status_code(cluster, "HEAD", "archive/after") == 503
+        cluster.run_dev_command("kill", "gateway-0")
+        cluster.get_report("cluster", "recover", "--apply")
+        cluster.run_dev_command("up")
+        assert read_object(cluster.create_client(), "archive", "after") == b""

@@ -90,7 +90,7 @@ def test_finalization_ends_the_refusals_on_every_gateway(cluster):
         )
 
     volume = cluster.get_report("volume", "finalize", volume_id, "--accept-data-loss")
-    assert not volume["is_unreconciled"]
+    assert volume["is_finalized"]
     wait_until(are_absences_answered, "every gateway has seen the finalization")
     cluster.run_dev_command("kill", *GATEWAY_NAMES)
     cluster.run_dev_command("start", *GATEWAY_NAMES)

@@ -236,8 +236,6 @@ pub(crate) fn start_gateway(
         },
         finalizer: VolumeFinalizer {
             cluster: cluster.clone(),
-            certifier,
-            reader: reader.clone(),
             history,
         },
         restrictions,

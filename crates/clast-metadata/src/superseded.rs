@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use clast_codec::Matrix;
-use clast_planner::{Generation, NodeId, SlotFileId};
+use clast_planner::{Generation, NodeId, SlotFileId, VolumeId};
 
 use crate::ClusterView;
 
@@ -62,6 +62,13 @@ impl ClusterView {
             && !volume.is_unreconciled()
             && (!precedes_recovery
                 || slot.is_none_or(|slot| slot.is_intact() && slot.is_available(self.topology())))
+    }
+
+    /// Returns the lowest volume ID to which no key can refer that may return with written-off files.
+    pub fn find_min_releasable_volume(&self) -> VolumeId {
+        let volumes = self.volumes().filter(|volume| volume.is_unreconciled());
+        let ids = volumes.filter_map(|volume| Some(volume.finalization?.next_volume));
+        ids.max().unwrap_or_default()
     }
 
     /// Returns what has been superseded since `older`.

@@ -26,6 +26,7 @@ impl Versioned for VolumeClass {
 impl Versioned for Volume {
     fn get_required_format(&self) -> FormatVersion {
         let field_format = match self.unreconciled || !self.unreferenced.is_empty() {
+            _ if self.finalization.is_some() => FormatVersion::FINALIZED_VOLUMES,
             true => FormatVersion::UNREFERENCED_MARKS,
             false => FormatVersion::V1,
         };

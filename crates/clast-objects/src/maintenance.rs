@@ -84,10 +84,11 @@ impl Objects {
             }
             stream::iter(due_names).for_each(restore_key).await;
             while self.writer.check_ready().is_ok()
-                && let may_lack_keys =
-                    (self.cluster.get_view().volumes()).any(|volume| volume.is_unreconciled())
+                && let view = self.cluster.get_view()
+                && let may_lack_keys = view.volumes().any(|volume| volume.is_awaiting_files())
+                && let min_volume = view.find_min_releasable_volume()
                 && let Ok(1..) = metadata
-                    .resolve_superseded_chunks(shard, may_lack_keys, restore_key)
+                    .resolve_superseded_chunks(shard, may_lack_keys, min_volume, restore_key)
                     .await
             {}
         }

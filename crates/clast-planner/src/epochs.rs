@@ -78,6 +78,16 @@ impl<M> Volume<M> {
     pub fn is_unreconciled(&self) -> bool {
         self.unreconciled || (self.owner.is_none() && self.current_write_epoch().is_reserved())
     }
+
+    /// Returns whether the volume is unreconciled, and no operator has ended the wait for its files.
+    pub fn is_awaiting_files(&self) -> bool {
+        self.is_unreconciled() && self.finalization.is_none()
+    }
+
+    /// Returns whether the volume is unreconciled, and an operator has ended the wait for its files.
+    pub fn has_written_off_files(&self) -> bool {
+        self.is_unreconciled() && self.finalization.is_some()
+    }
 }
 
 #[cfg(test)]

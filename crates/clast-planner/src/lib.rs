@@ -24,7 +24,7 @@ mod topology;
 mod volume;
 mod volume_class;
 
-pub use volume::{RetainedFile, SalvagedFile, Slot, SlotState, Transfer, Volume};
+pub use volume::{Finalization, RetainedFile, SalvagedFile, Slot, SlotState, Transfer, Volume};
 
 pub use disks::{Disk, DiskIdentity, DiskState, MAX_DISK_COUNT, MAX_DISK_TEXT_LENGTH, NodeDisks};
 pub use ids::{

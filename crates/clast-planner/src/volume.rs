@@ -75,6 +75,13 @@ pub struct Transfer {
     pub omitted: RangeSet,
 }
 
+/// An operator's decision not to wait for the absent slot files of a volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finalization {
+    /// The manifest copies that only those files complete refer to no volume with this ID or a higher one.
+    pub next_volume: VolumeId,
+}
+
 /// An append-only sequence of chunks that share holders and a coefficient matrix.
 ///
 /// `M` is the representation of the matrix: storage and the wire substitute its hash, so that
@@ -107,6 +114,10 @@ pub struct Volume<M = Arc<Matrix>> {
     /// Read through [`Self::is_unreconciled`], because entries of formats 1 and 2 lack this field.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unreconciled: bool,
+    /// Set once an operator has ended the wait for absent slot files. The volume is then never reopened,
+    /// so those files can still complete its records.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub finalization: Option<Finalization>,
     /// The repair under way. Empty while the volume is open.
     pub transfers: Vec<Transfer>,
     /// The superseded files that may hold records which their slots lack.
@@ -132,6 +143,7 @@ impl<M> Volume<M> {
             released: RangeSet::default(),
             unreferenced: RangeSet::default(),
             unreconciled: false,
+            finalization: None,
             transfers: Vec::new(),
             retained_files: Vec::new(),
             salvaged_files: Vec::new(),
@@ -152,6 +164,7 @@ impl<M> Volume<M> {
             released: self.released,
             unreferenced: self.unreferenced,
             unreconciled: self.unreconciled,
+            finalization: self.finalization,
             transfers: self.transfers,
             retained_files: self.retained_files,
             salvaged_files: self.salvaged_files,

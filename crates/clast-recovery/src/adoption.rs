@@ -32,10 +32,10 @@ use crate::{Losses, RecoveryReport};
 
 /// What the scan of a volume could not restore.
 #[derive(Default)]
-pub(crate) struct Scan {
+struct Scan {
     losses: Losses,
     /// Whether a read failed outside the holes, where it may succeed next time.
-    pub has_unread_range: bool,
+    has_unread_range: bool,
     /// Whether that happened to a waveform index, which may be in another volume.
     has_unread_index: bool,
 }
@@ -82,7 +82,7 @@ pub(crate) async fn adopt_files(
 }
 
 /// Commits the entry that `evidence` gives, and restores its keys. Returns `None` if there is no entry.
-pub(crate) async fn commit_and_scan(
+async fn commit_and_scan(
     cluster: &ClusterHandle,
     certifier: &Certifier,
     reader: &Reader,
@@ -283,13 +283,14 @@ fn has_same_content(entry: &Volume, derived: &Volume) -> bool {
 }
 
 /// Makes the volume that was `scanned` an ordinary one. Keeps what repairs have changed since.
-pub(crate) async fn finish_reconciliation(
+async fn finish_reconciliation(
     cluster: &ClusterHandle,
     scanned: &Volume,
 ) -> Result<(), MetadataError> {
     let metadata = &cluster.metadata;
     let volume = loop {
-        let volume = metadata.get_volume(scanned.id).await?;
+        let mut volume = metadata.get_volume(scanned.id).await?;
+        volume.finalization = None;
         if volume.write_epochs != scanned.write_epochs {
             return Err(Rejection::Conflict.into());
         }

@@ -56,8 +56,6 @@ pub(crate) struct Evidence {
     pub listed_nodes: Arc<BTreeSet<NodeId>>,
     /// The files that they listed, including those whose audit failed.
     pub listed_files: BTreeSet<SlotFileId>,
-    /// The nodes that gave no answer to the audit of a listed file, which may therefore have valid records.
-    pub unaudited_nodes: BTreeSet<NodeId>,
     /// The lowest generation of any file that each listed node has, in any volume.
     pub oldest_generations: Arc<BTreeMap<NodeId, Generation>>,
 }
@@ -138,6 +136,7 @@ impl Evidence {
             Some(entry) => {
                 volume.released = entry.released.clone();
                 volume.unreferenced = entry.unreferenced.clone();
+                volume.finalization = entry.finalization.filter(|_| entry.is_unreconciled());
             }
             None if length == 0 => return None,
             None => {}
@@ -468,12 +467,15 @@ impl Evidence {
     fn retain_slot(&self, volume: &Volume, index: usize) -> Option<Slot> {
         let entry = self.entry.as_ref()?;
         let mut slot = entry.slots[index].clone();
+        // The repair of a finalized volume can omit every record, and its file shows no length.
+        let is_omitted = find_missing_ranges(entry, &slot.damaged).is_empty();
         let has_only_holes = self.files.iter().any(|file| {
             file.id.slot.as_usize() == index
                 && self.is_current_file(file)
                 && file.runs.is_empty()
-                && file.witnessed_length
-                    >= Some(entry.committed_length.min(volume.committed_length))
+                && (is_omitted && entry.finalization.is_some()
+                    || file.witnessed_length
+                        >= Some(entry.committed_length.min(volume.committed_length)))
         });
         if has_only_holes || volume.committed_length == 0 {
             slot.damaged = find_missing_ranges(volume, &RangeSet::default());

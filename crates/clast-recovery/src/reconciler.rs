@@ -147,6 +147,10 @@ impl Reconciler {
         (self.node_revisions).extend(nodes.iter().map(|node| (node.id, node.revision)));
         // A node that returns without a file can end the wait too.
         for (&id, candidate) in self.candidates.iter_mut().filter(|_| !nodes.is_empty()) {
+            // Such a volume may remain for good, so only a file or the backoff repeats its audits.
+            if (view.get_volume(id)).is_some_and(|volume| volume.has_written_off_files()) {
+                continue;
+            }
             let mut slots = view
                 .get_volume(id)
                 .into_iter()

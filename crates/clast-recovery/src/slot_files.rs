@@ -103,18 +103,10 @@ pub(crate) async fn collect_evidence(
     for (node, header) in headers {
         match entry.and_then(|entry| match_entry(entry, node.id, header)) {
             Some(file) => files.push(file),
-            None => audits.push(async move { (node.id, audit_file(cluster, node, header).await) }),
+            None => audits.push(audit_file(cluster, node, header)),
         }
     }
-    let mut unaudited_nodes = BTreeSet::new();
-    for (node, result) in join_all(audits).await {
-        match result {
-            Ok(file) => files.extend(file),
-            // The file was deleted or truncated after the listing, or has been found to be lost.
-            Err(CallError::Remote(SlotError::NotFound | SlotError::OutOfRange { .. })) => {}
-            Err(_) => drop(unaudited_nodes.insert(node)),
-        }
-    }
+    files.extend(join_all(audits).await.into_iter().flatten().flatten());
     // A volume has one key, so records of an older one were forged after that key had leaked.
     let tag_key_id = files.iter().filter_map(|file| file.tag_key_id).max();
     files.retain(|file| file.tag_key_id.is_none() || file.tag_key_id == tag_key_id);
@@ -137,7 +129,6 @@ pub(crate) async fn collect_evidence(
             .filter(|_| layout.kind().is_groups())
             .cloned(),
         files,
-        unaudited_nodes,
         listed_nodes: listing.nodes.clone(),
         oldest_generations: listing.oldest_generations.clone(),
         listed_files: headers.iter().map(|(_, header)| header.slot_file).collect(),

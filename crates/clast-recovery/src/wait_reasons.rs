@@ -33,7 +33,7 @@ pub struct WaitReasons(pub(crate) Arc<Mutex<BTreeMap<VolumeId, WaitReason>>>);
 
 /// Returns the status notice about unreconciled volumes, if there are any.
 pub fn describe_unreconciled_volumes(reasons: &WaitReasons, view: &ClusterView) -> Option<String> {
-    let volumes = Vec::from_iter(view.volumes().filter(|volume| volume.is_unreconciled()));
+    let volumes = Vec::from_iter(view.volumes().filter(|volume| volume.is_awaiting_files()));
     let ids = format_names(&Vec::from_iter(
         volumes.iter().map(|volume| volume.id.to_string()),
     ))?;

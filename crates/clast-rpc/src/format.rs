@@ -63,14 +63,16 @@ impl FormatVersion {
     pub const V17: Self = Self(17);
     /// The commands and rules that `docs/formats.md` lists for this version.
     pub const V18: Self = Self(18);
+    /// Volume entries have the field `finalization`.
+    pub const FINALIZED_VOLUMES: Self = Self(19);
     /// Volumes with the grid layout, and the setting `layout`.
-    pub const GRID_LAYOUT: Self = Self(19);
+    pub const GRID_LAYOUT: Self = Self(20);
 
     /// The highest version of the previous release. A peer that does not support it is refused.
     pub const PREVIOUS_RELEASE: Self = Self::V2;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::V18;
+    pub const LATEST: Self = Self::FINALIZED_VOLUMES;
 }
 
 impl fmt::Display for FormatVersion {

@@ -119,7 +119,7 @@ impl HistoryGuard {
             "The metadata may be from a backup, so listings, time queries and unknown keys are refused: \
              too few holders run to decode the manifest copies at the end of volume {}, and {reason}. \
              Start the absent nodes. If they cannot return, run `clast volume finalize ID --accept-data-loss` \
-             for each such volume; unless a backup was restored, that discards only unacknowledged writes.",
+             for each such volume; if a backup was restored, its later keys are then reported as absent.",
             format_names(volumes.iter()).unwrap_or_default()
         )))
     }

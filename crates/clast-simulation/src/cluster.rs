@@ -93,6 +93,8 @@ pub struct Cluster {
     pub last_loss_time: Cell<Duration>,
     /// Whether keys may be absent, or have an outdated revision, until absent holders return.
     pub has_accepted_loss: Cell<bool>,
+    /// The volumes that the operator has finalized. A later recovery can lose that.
+    pub finalized_volumes: RefCell<BTreeSet<VolumeId>>,
     parameters: Parameters,
     planted_bug: Option<String>,
     authority: Authority,
@@ -151,6 +153,7 @@ impl Cluster {
             dishonest_nodes: RefCell::default(),
             last_loss_time: Cell::default(),
             has_accepted_loss: Cell::default(),
+            finalized_volumes: RefCell::default(),
             parameters,
             planted_bug,
             authority,

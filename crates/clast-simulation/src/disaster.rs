@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clast_harness::faults::ViolationKind::{LostFile, NoRecovery};
-use clast_planner::Membership;
 use clast_planner::repair::find_unreferenced_holes;
+use clast_planner::{Membership, VolumeId};
 use clast_raft::GroupId;
 use clast_recovery::{
     FinalizationRequest, Losses, Recovery, RecoveryConfig, RecoveryError, RecoveryOptions,
@@ -74,12 +74,14 @@ impl Schedule {
 
         if is_tolerated && absent_count > 0 && random() {
             self.wipe_nodes(&absent, Duration::ZERO).await?;
-            self.finalize_volumes().await?;
+            self.finalize_volumes(|_| true).await?;
         } else {
             for name in absent {
                 cluster.start_processes(&[name]);
                 sleep(draw_duration(0.01..10.0)).await;
             }
+            let ids = cluster.finalized_volumes.borrow().clone();
+            self.finalize_volumes(|id| ids.contains(&id)).await?;
         }
         if cluster.has_accepted_loss.get() {
             self.wait_until_healed(false).await?;
@@ -116,10 +118,13 @@ impl Schedule {
     }
 
     /// Ends the wait for the files of wiped nodes, as their operator must.
-    async fn finalize_volumes(self) -> anyhow::Result<()> {
+    async fn finalize_volumes(self, is_selected: impl Fn(VolumeId) -> bool) -> anyhow::Result<()> {
         let load_view = async || Ok(self.cluster.observer.load_view()?);
         let view = self.wait_until(NoRecovery, load_view).await?;
-        for volume in view.volumes().filter(|volume| volume.is_unreconciled()) {
+        for volume in
+            (view.volumes()).filter(|volume| volume.is_awaiting_files() && is_selected(volume.id))
+        {
+            (self.cluster.finalized_volumes.borrow_mut()).insert(volume.id);
             let (id, request) = (
                 volume.id,
                 FinalizationRequest {

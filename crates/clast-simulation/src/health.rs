@@ -200,7 +200,7 @@ impl Schedule {
         let view = self.cluster.observer.load_view()?;
         for volume in view.volumes() {
             ensure!(
-                !volume.is_unreconciled(),
+                !volume.is_awaiting_files(),
                 "volume {} is unreconciled",
                 volume.id
             );

@@ -32,7 +32,7 @@ pub fn check_invariants(cluster: &Cluster) -> Result<(), Violation> {
     let Ok(view) = cluster.observer.load_view() else {
         return Ok(());
     };
-    for volume in view.volumes().filter(|volume| !volume.is_unreconciled()) {
+    for volume in view.volumes().filter(|volume| !volume.is_awaiting_files()) {
         check_volume(cluster.profile, volume)?;
     }
     let mut files = SlotFileCache::new(cluster.profile, &view);
@@ -121,7 +121,7 @@ fn check_chunk(
         "is in a staging volume".to_owned()
     })?;
     // Its entry describes only the files that the recovery could reach.
-    if volume.is_unreconciled() {
+    if volume.is_awaiting_files() {
         return Ok(());
     }
     let committed = volume

@@ -13,9 +13,7 @@ impl ToErrorCode for FinalizationError {
     fn to_error_code(&self) -> S3ErrorCode {
         match self {
             Self::Unconfirmed(_) => S3ErrorCode::InvalidRequest,
-            Self::UnlistedNode(_) | Self::UnauditedNode(_) | Self::UnreadRange(_) => {
-                S3ErrorCode::ServiceUnavailable
-            }
+            Self::VolumeChanged(_) => S3ErrorCode::ServiceUnavailable,
             Self::Metadata(error) => error.to_error_code(),
         }
     }

@@ -37,8 +37,8 @@ const NOTICE_SOURCES: &[(&str, DescribeNotice)] = &[
         describe_unreconciled_volumes(&status.wait_reasons, view)
     }),
     ("key_conflicts", |_, view| describe_key_conflicts(view)),
-    ("unreferenced_ranges", |_, view| {
-        describe_marked_volumes(view)
+    ("unreferenced_ranges", |status, view| {
+        describe_marked_volumes(status.cluster.profile, view)
     }),
     ("unchecked_history", |status, _| {
         status.history.format_inconclusive_history()

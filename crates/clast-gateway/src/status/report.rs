@@ -246,9 +246,12 @@ pub struct VolumeReport {
     pub epoch: u64,
     /// The committed length of each slot file in bytes.
     pub committed_length: u64,
-    /// Whether a recovery could not read all that the volume may hold, so that it is kept as it is.
+    /// Whether a recovery could not read all that the volume may hold, and it still waits for slot files.
     #[serde(default)]
     pub is_unreconciled: bool,
+    /// Whether an operator has ended the wait for absent slot files. They can still complete the volume.
+    #[serde(default)]
+    pub is_finalized: bool,
     /// The ranges that no file refers to, and that holders deallocate.
     pub released: Vec<Range<u64>>,
     /// The ranges to which no file seems to refer. They are kept until an operator releases them.

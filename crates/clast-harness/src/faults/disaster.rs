@@ -103,8 +103,9 @@ impl Testbed {
         let wiped_volumes = self.resume_service(&absent, gateway_steps, rng).await?;
         self.set_repair_rate(DEFAULT_REPAIR_RATE).await?;
         self.wait_for_absent_keys().await?;
-        if !wiped_volumes.is_empty() {
-            self.finalize_volumes(&wiped_volumes).await?;
+        self.wiped_volumes.extend(wiped_volumes);
+        if !self.wiped_volumes.is_empty() {
+            self.finalize_volumes(&self.wiped_volumes).await?;
         }
         self.wait_until_healthy().await?;
         Ok(self.check_all_keys().await?)

@@ -196,10 +196,11 @@ impl Testbed {
         may_lack_marked_ranges: bool,
     ) -> anyhow::Result<()> {
         for volume in self.fetch_report::<Vec<Volume>>("volumes").await? {
+            // The marked ranges of a finalized volume are never released.
             let marked_ranges = volume
                 .unreferenced
                 .iter()
-                .filter(|_| may_lack_marked_ranges);
+                .filter(|_| may_lack_marked_ranges || volume.is_finalized);
             let max_damaged_bytes = marked_ranges.map(|range| range.end - range.start).sum();
             volume
                 .check_placement(self.profile)

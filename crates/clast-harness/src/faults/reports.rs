@@ -109,6 +109,8 @@ pub(super) struct Volume {
     #[serde(default)]
     pub unreferenced: Vec<Range<u64>>,
     pub is_unreconciled: bool,
+    #[serde(default)]
+    pub is_finalized: bool,
     pub owner: Option<String>,
     pub slots: Vec<Slot>,
     pub transfers: Vec<Transfer>,

@@ -51,6 +51,9 @@ pub(super) struct Testbed {
     pub nodes_with_raft_rot: Vec<String>,
     /// A volume that counts as healthy although one of its records cannot be repaired.
     pub undecodable_volume: Option<u64>,
+    /// The volumes that had a file on a node which was wiped after a recovery. A later recovery can lose
+    /// their finalization.
+    pub wiped_volumes: BTreeSet<u64>,
     /// Disks that the current round has left hung, dead or unmounted.
     pub unusable_disks: Vec<Disk>,
     /// Disks whose replacement an operator must confirm after the current round.
@@ -137,6 +140,7 @@ impl Testbed {
             duplicated_gateways: BTreeSet::new(),
             nodes_with_raft_rot: Vec::new(),
             undecodable_volume: None,
+            wiped_volumes: BTreeSet::new(),
             unusable_disks: Vec::new(),
             replaced_disks: Vec::new(),
             last_round: Vec::new(),

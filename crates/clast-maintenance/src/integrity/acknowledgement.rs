@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, FileName, Manifest, MetadataError, Rejection};
-use clast_planner::repair::find_undecodable_ranges;
+use clast_planner::repair::{find_all_undecodable_ranges, find_undecodable_ranges};
 use clast_planner::{RangeSet, VolumeId};
 use clast_runtime::cluster::{ClusterHandle, is_assigned};
 use clast_stripes::read::get_record_range;
@@ -165,13 +165,23 @@ pub(super) async fn expire_acknowledgements(cluster: Arc<ClusterHandle>) {
     loop {
         tokio::time::sleep(EXPIRY_INTERVAL).await;
         let view = cluster.get_view();
-        for id in view.list_acknowledged_volumes() {
+        let ids = view.list_acknowledged_volumes();
+        if ids.is_empty() {
+            continue;
+        }
+        let min_releasable_volume = view.find_min_releasable_volume();
+        for id in ids {
             tokio::task::coop::consume_budget().await;
             if !is_assigned(&cluster, &view, id.0) {
                 continue;
             }
             let current = view.get_acknowledged_loss(id);
-            let ranges = VolumeLoss::new(cluster.profile, &view, id).acknowledged;
+            let mut ranges = VolumeLoss::new(cluster.profile, &view, id).acknowledged;
+            // For the marked ranges that a finalization keeps, the acknowledgement replaces the release.
+            if let Some(volume) = view.get_volume(id).filter(|_| id < min_releasable_volume) {
+                ranges = find_all_undecodable_ranges(cluster.profile, view.topology(), volume)
+                    .intersection(&current.ranges);
+            }
             let replacement = cluster
                 .metadata
                 .replace_acknowledged_loss(id, &current, ranges);

@@ -7,7 +7,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_codec::Profile;
 use clast_metadata::{ClusterView, MetadataError};
+use clast_planner::repair::find_unreferenced_holes;
 use clast_planner::{RangeSet, Volume, VolumeId};
 use clast_rpc::FormatVersion;
 use clast_runtime::cluster::ClusterHandle;
@@ -58,9 +60,30 @@ pub(super) async fn verify_marks(
     Ok(confirmed)
 }
 
-/// Returns the status notice about marked ranges, if there are any.
-pub fn describe_marked_volumes(view: &ClusterView) -> Option<String> {
-    let volumes = (view.volumes()).filter(|volume| !volume.unreferenced.is_empty());
+/// Returns the marked ranges of `volume` that no returning holder can need. Below `min_releasable_volume`,
+/// such a holder may bring a key that refers to any range which all known files together can decode.
+pub(super) fn find_releasable_ranges(
+    profile: Profile,
+    min_releasable_volume: VolumeId,
+    volume: &Volume,
+) -> RangeSet {
+    if volume.id >= min_releasable_volume {
+        return volume.unreferenced.clone();
+    }
+    if volume.is_unreconciled() || !volume.salvaged_files.is_empty() {
+        return RangeSet::default();
+    }
+    let holes = find_unreferenced_holes(profile, volume);
+    (volume.retained_files.iter()).fold(holes, |holes, file| holes.difference(&file.ranges))
+}
+
+/// Returns the status notice about the marked ranges that can be released, if there are any.
+pub fn describe_marked_volumes(profile: Profile, view: &ClusterView) -> Option<String> {
+    let min_volume = view.find_min_releasable_volume();
+    let volumes = view.volumes().filter(|volume| {
+        !volume.unreferenced.is_empty()
+            && !find_releasable_ranges(profile, min_volume, volume).is_empty()
+    });
     let ids = format_names(&Vec::from_iter(volumes.map(|volume| volume.id.to_string())))?;
     Some(format!(
         "No file seems to refer to some ranges of these volumes: {ids}. They are kept, and the \
@@ -118,5 +141,40 @@ pub(super) async fn run_mark_verifier(cluster: Arc<ClusterHandle>) {
             schedules.insert(volume.id, schedule);
         }
         sleep(get_sweep_pause(&view) + now.elapsed()).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clast_planner::{Generation, NodeId, RetainedFile, Slot, SlotIndex};
+
+    use super::*;
+
+    #[test]
+    fn volume_that_precedes_a_finalization_releases_only_what_no_file_can_decode() {
+        let profile = Profile::SMALL;
+        let matrix = clast_codec::draw_certified_matrix(profile.group_layout(), &mut rand::rng());
+        let slot = Slot {
+            damaged: vec![(10, 30)].into(),
+            ..Slot::new(NodeId(1), Generation(2))
+        };
+        let slots = vec![slot; profile.group_layout().slot_count()];
+        let mut volume = Volume {
+            committed_length: 40,
+            unreferenced: vec![(0, 30)].into(),
+            retained_files: vec![RetainedFile {
+                slot: SlotIndex(0),
+                node: NodeId(2),
+                generation: Generation(1),
+                ranges: vec![(20, 30)].into(),
+            }],
+            ..Volume::new(VolumeId(5), Arc::new(matrix), slots)
+        };
+        let find_ranges =
+            |id, volume: &Volume| find_releasable_ranges(profile, VolumeId(id), volume);
+        assert_eq!(find_ranges(5, &volume), volume.unreferenced);
+        assert_eq!(find_ranges(6, &volume), vec![(10, 20)].into());
+        volume.unreconciled = true;
+        assert!(find_ranges(6, &volume).is_empty());
     }
 }

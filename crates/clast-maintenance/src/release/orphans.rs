@@ -122,7 +122,7 @@ async fn mark_orphans(cluster: &ClusterHandle, epoch: OwnedEpoch) -> Result<(), 
     // A revived session still knows its chunks, and an unreconciled volume may restore keys.
     if find_lease_state(&view, epoch.session) == Some(true)
         || cluster.rpc.get_active_format() < FormatVersion::UNREFERENCED_MARKS
-        || view.volumes().any(|volume| volume.is_unreconciled())
+        || view.volumes().any(|volume| volume.is_awaiting_files())
     {
         return Ok(());
     }

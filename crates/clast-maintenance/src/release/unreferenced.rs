@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
-use clast_metadata::{MetadataError, Rejection};
+use clast_metadata::{ClusterView, MetadataError, Rejection};
 use clast_objects::{ObjectError, Objects};
-use clast_planner::VolumeId;
+use clast_planner::repair::find_all_undecodable_ranges;
+use clast_planner::{RangeSet, Volume, VolumeId};
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::history::HistoryGuard;
 use clast_runtime::names::format_names;
 use serde::{Deserialize, Serialize};
 
 use super::deallocation::deallocate_ranges;
-use super::marks::verify_marks;
+use super::marks::{find_releasable_ranges, verify_marks};
 use super::references::{find_marked_replacements, replace_manifest_copies};
 
 /// The options of a release.
@@ -56,7 +57,8 @@ pub struct RangeReleaser {
 
 impl RangeReleaser {
     /// Releases the marked ranges of volume `id` in which a new search finds no reference, and clears
-    /// the mark of the others.
+    /// the mark of the others. It keeps those that written-off files may need, and only acknowledges
+    /// their loss if they are undecodable.
     pub async fn release_unreferenced_ranges(
         &self,
         id: VolumeId,
@@ -72,8 +74,8 @@ impl RangeReleaser {
         }
         self.history.check_history()?;
         let volume = loop {
-            self.require_reconciled_volumes().await?;
-            let volume = metadata.get_volume(id).await?;
+            let view = self.require_reconciled_volumes().await?;
+            let mut volume = metadata.get_volume(id).await?;
             if volume.unreferenced.is_empty() {
                 return Ok(());
             }
@@ -81,6 +83,14 @@ impl RangeReleaser {
             if verify_marks(cluster, &volume).await? != volume.unreferenced {
                 continue;
             }
+            let min_volume = view.find_min_releasable_volume();
+            let releasable = find_releasable_ranges(cluster.profile, min_volume, &volume);
+            let kept = volume.unreferenced.difference(&releasable);
+            self.acknowledge_kept_ranges(&view, &volume, &kept).await?;
+            if releasable.is_empty() {
+                return Ok(());
+            }
+            volume.unreferenced = releasable;
             let replacements = find_marked_replacements(cluster, &volume).await?;
             if !replacements.is_empty() {
                 (metadata.set_unreferenced_marks(&volume, replacements, false)).await?;
@@ -106,10 +116,32 @@ impl RangeReleaser {
         Ok(())
     }
 
-    async fn require_reconciled_volumes(&self) -> Result<(), ReleaseError> {
+    /// Acknowledges the loss of the undecodable part of `kept`, which lets an operator remove its holders.
+    async fn acknowledge_kept_ranges(
+        &self,
+        view: &ClusterView,
+        volume: &Volume,
+        kept: &RangeSet,
+    ) -> Result<(), ReleaseError> {
+        let undecodable =
+            find_all_undecodable_ranges(self.cluster.profile, view.topology(), volume);
+        let current = view.get_acknowledged_loss(volume.id);
+        let mut ranges = undecodable.intersection(kept);
+        ranges.extend(current.ranges.iter());
+        let metadata = &self.cluster.metadata;
+        match (metadata.replace_acknowledged_loss(volume.id, &current, ranges)).await {
+            Err(MetadataError::Rejected(Rejection::Conflict)) => {
+                Err(ReleaseError::VolumeChanged(volume.id))
+            }
+            result => Ok(result?),
+        }
+    }
+
+    /// Returns a refreshed view in which every unreconciled volume is finalized.
+    async fn require_reconciled_volumes(&self) -> Result<Arc<ClusterView>, ReleaseError> {
         let view = self.cluster.refresh_view().await?;
-        let volumes = view.volumes().filter(|volume| volume.is_unreconciled());
+        let volumes = view.volumes().filter(|volume| volume.is_awaiting_files());
         let ids = Vec::from_iter(volumes.map(|volume| volume.id.to_string()));
-        format_names(&ids).map_or(Ok(()), |ids| Err(ReleaseError::UnreconciledVolumes(ids)))
+        format_names(&ids).map_or(Ok(view), |ids| Err(ReleaseError::UnreconciledVolumes(ids)))
     }
 }

@@ -119,7 +119,11 @@ async fn collect_node(
             salvaged_volumes.push(summary.slot_file.volume);
             continue;
         }
-        if !view.is_deletable(summary.slot_file) {
+        // No transfer copies a tail, and the absent files of a finalized volume may complete it.
+        let has_needed_tail = (view.get_volume(summary.slot_file.volume)).is_some_and(|volume| {
+            volume.finalization.is_some() && summary.length > volume.committed_length
+        });
+        if has_needed_tail || !view.is_deletable(summary.slot_file) {
             continue;
         }
         let slot_file = summary.slot_file;

@@ -98,7 +98,7 @@ pub(super) fn is_written_off(profile: Profile, view: &ClusterView, volume: &Volu
     let undecodable = find_all_undecodable_ranges(profile, view.topology(), volume);
     let acknowledged = view.get_acknowledged_loss(volume.id).ranges;
     // The reconciliation of a volume waits for its holders.
-    !volume.is_unreconciled()
+    !volume.is_awaiting_files()
         && undecodable.total_length() >= volume.get_stored_length()
         && (undecodable.difference(&volume.unreferenced))
             .difference(&acknowledged)

@@ -80,7 +80,7 @@ impl RangeExaminer {
     ) -> RangeSet {
         let cluster = &self.cluster;
         if !volume.is_healthy(view.topology())
-            && !volume.is_unreconciled()
+            && !volume.is_awaiting_files()
             && may_omit_ranges(cluster)
             && is_assigned(cluster, view, volume.id.0)
             && let Some(assessment) = schedule.assess_volume(volume)

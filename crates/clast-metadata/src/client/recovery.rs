@@ -17,7 +17,7 @@ use crate::catalog::unindexed::{IndexState, ListUnindexedKeys};
 use crate::cluster::ClusterCommand;
 use crate::cluster::access::{SuspendAccess, SuspendedAccess};
 use crate::cluster::conflicts::{KeyConflict, RecordKeyConflict};
-use crate::cluster::reconciliation::{MarkVolumeUnreconciled, ReconcileVolume};
+use crate::cluster::reconciliation::{FinalizeVolume, MarkVolumeUnreconciled, ReconcileVolume};
 use crate::cluster::recovery::{BeginClusterRecovery, EndSessions, RestoreNodes, RestoreVolume};
 use crate::cluster::restrictions::{GetRestrictions, RestoreRestrictions, RestrictionPage};
 use crate::cluster::tails::KeepTail;
@@ -164,6 +164,16 @@ impl<T: Transport> MetadataClient<T> {
     pub async fn mark_volume_unreconciled(&self, volume: VolumeId) -> Result<()> {
         self.propose_to_cluster(MarkVolumeUnreconciled { volume })
             .await
+    }
+
+    /// Sets the [finalization](Volume::finalization) of `volume`. Fails with a conflict if it has left
+    /// that write epoch.
+    pub async fn finalize_volume(&self, volume: &Volume) -> Result<()> {
+        self.propose_to_cluster(FinalizeVolume {
+            volume: volume.id,
+            write_epoch: volume.current_write_epoch(),
+        })
+        .await
     }
 
     /// Does what [`Self::restore_volume`] does while `cluster` is open, if the entry is unreconciled

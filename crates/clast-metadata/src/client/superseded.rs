@@ -72,11 +72,13 @@ impl<T: Transport> MetadataClient<T> {
     /// Takes one page of the superseded chunks of `shard`, and queues those for release that no
     /// manifest of any shard refers to. Calls `restore_key` for each key that still does. Returns the
     /// number of chunks that have left the queue. With `may_lack_keys`, an absent copy may share a
-    /// chunk, so those without a reference stay in the queue.
+    /// chunk, so those without a reference stay in the queue. Those of a volume below `min_releasable_volume`
+    /// count as referenced, because the wait for such a copy has no end.
     pub async fn resolve_superseded_chunks<F: Future<Output = ()>>(
         &self,
         shard: u32,
         may_lack_keys: bool,
+        min_releasable_volume: VolumeId,
         restore_key: impl Fn(FileName) -> F,
     ) -> Result<usize> {
         let page = self.query_shard(shard, ListSupersededChunks {}).await?;
@@ -87,8 +89,11 @@ impl<T: Transport> MetadataClient<T> {
             let searches = (0..self.transport.get_catalog_shard_count()).map(|shard| {
                 self.fence_and_find_references(shard, volume, &addresses, &restore_key)
             });
-            let referenced =
+            let mut referenced =
                 BTreeSet::from_iter(try_join_all(searches).await?.into_iter().flatten());
+            if volume < min_releasable_volume {
+                referenced = addresses;
+            }
             let mut chunks = chunks.to_vec();
             chunks.retain(|chunk| !may_lack_keys || referenced.contains(&chunk.address));
             if !chunks.is_empty() {

@@ -48,7 +48,7 @@ use gateways::{AnnounceGatewayStop, ExpireLease, RegisterGateway, RenewLease};
 use losses::ReplaceAcknowledgedLoss;
 use membership::ChangeMembership;
 use nodes::{GetNode, RegisterNode, UpdateNodes};
-use reconciliation::{MarkVolumeUnreconciled, ReconcileVolume};
+use reconciliation::{FinalizeVolume, MarkVolumeUnreconciled, ReconcileVolume};
 use recovery::{
     BeginClusterRecovery, EndSessions, ListUnreconciledChanges, RestoreNodes, RestoreVolume,
 };
@@ -100,6 +100,7 @@ crate::request::define_machine! {
         RestoreRestrictions,
         RestoreVolume,
         MarkVolumeUnreconciled,
+        FinalizeVolume,
         ReconcileVolume,
         FinishRecovery,
         SetTemplateMatrix,

@@ -1,13 +1,13 @@
-//! The commands that mark and reconcile a volume while the `cluster` group is open.
+//! The commands that mark, finalize and reconcile a volume while the `cluster` group is open.
 
 use clast_codec::Profile;
-use clast_planner::{Volume, VolumeEpoch, VolumeId};
+use clast_planner::{Finalization, Volume, VolumeEpoch, VolumeId, WriteEpoch};
 use clast_raft::Transaction;
 use clast_rpc::FormatVersion;
 use serde::{Deserialize, Serialize};
 
 use super::recovery::{complete_slots, find_last_write_epoch, replace_volume};
-use super::schema::{VOLUME_REQUESTS, VOLUMES, get_next_generation};
+use super::schema::{Sequence, VOLUME_REQUESTS, VOLUMES, get_next_generation};
 use super::volume_store::{interrupt_volume, load_volume, modify_volume, resolve_matrix};
 use super::volumes::{issue_write_epoch, start_write_epoch};
 use crate::error::{Outcome, ensure_argument};
@@ -34,6 +34,37 @@ impl Command for MarkVolumeUnreconciled {
             let write_epoch = issue_write_epoch(volume.current_write_epoch(), true)?;
             start_write_epoch(volume, write_epoch);
             interrupt_volume(volume);
+            Ok(())
+        })?;
+        Ok(())
+    }
+}
+
+/// Seals a volume and sets its [`Finalization`], unless it has one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FinalizeVolume {
+    pub volume: VolumeId,
+    /// The volume's current write epoch when the request was checked. The end of a reconciliation changes it.
+    pub write_epoch: WriteEpoch,
+}
+
+impl Command for FinalizeVolume {
+    type Response = ();
+
+    fn get_required_format(&self) -> FormatVersion {
+        FormatVersion::FINALIZED_VOLUMES
+    }
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+        let next_volume = VolumeId(Sequence::Volume.peek_number(transaction)?);
+        modify_volume(transaction, self.volume, |volume| {
+            if volume.current_write_epoch() != self.write_epoch {
+                return Err(Rejection::Conflict.into());
+            }
+            if volume.finalization.is_none() {
+                volume.finalization = Some(Finalization { next_volume });
+                interrupt_volume(volume);
+            }
             Ok(())
         })?;
         Ok(())

@@ -171,7 +171,8 @@ impl Command for ReopenVolume {
             let id = volume.id;
             ensure_argument!(!id.is_staging(), "staging volume {id} cannot be reopened");
             let is_idle = volume.owner.is_none() && volume.transfers.is_empty();
-            if !is_idle || !volume.slots.iter().all(Slot::is_intact) {
+            let is_intact = volume.slots.iter().all(Slot::is_intact);
+            if !is_idle || !is_intact || volume.finalization.is_some() {
                 return Err(Rejection::Conflict.into());
             }
             check_recipients(transaction, volume.iter_nodes(), is_in_service)?;

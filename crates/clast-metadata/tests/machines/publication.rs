@@ -90,7 +90,8 @@ async fn resolve_superseded_chunks(client: &Client) -> Vec<String> {
     let keys = Mutex::new(Vec::new());
     for shard in 0..SHARD_COUNT {
         let add_key = async |name: FileName| keys.lock().unwrap().push(name.key);
-        let resolution = client.resolve_superseded_chunks(shard, false, add_key);
+        let resolution =
+            client.resolve_superseded_chunks(shard, false, Default::default(), add_key);
         resolution.await.unwrap();
     }
     keys.into_inner().unwrap()

@@ -39,7 +39,6 @@ fn create_evidence(runs: &[(u32, Range<u64>)]) -> Evidence {
         files: files.collect(),
         listed_nodes: Arc::new(entry.iter_nodes().collect()),
         listed_files: BTreeSet::new(),
-        unaudited_nodes: BTreeSet::new(),
         oldest_generations: Arc::default(),
         entry: Some(Arc::new(entry)),
     }
@@ -223,7 +222,6 @@ fn unknown_volume_is_provisional_unless_its_files_have_full_rank() {
             files,
             listed_nodes: Arc::default(),
             listed_files: BTreeSet::new(),
-            unaudited_nodes: BTreeSet::new(),
             oldest_generations: Arc::default(),
             ..complete
         };

@@ -48,9 +48,14 @@ pub(super) fn assess_absent_nodes<'a>(
         undecodable_volumes: Vec::new(),
         nodes,
     };
-    for volume in view.archive_volumes() {
+    // A key that returns with written-off files is inserted by the reconciler, and is no proof.
+    for volume in (view.archive_volumes()).filter(|volume| !volume.has_written_off_files()) {
         let mut slots = Vec::from_iter(volume.iter_slots().map(|(index, slot)| {
-            if absent_ids.contains(&slot.node) {
+            // A repair after the finalization does not show what the superseded file has.
+            let has_absent_predecessor = volume.finalization.is_some()
+                && (volume.retained_files.iter())
+                    .any(|file| file.slot == index && absent_ids.contains(&file.node));
+            if absent_ids.contains(&slot.node) || has_absent_predecessor {
                 SlotEvidence::Absent
             } else if slot.state != SlotState::Active || !listed_nodes.contains(&slot.node) {
                 SlotEvidence::Destroyed
@@ -79,8 +84,9 @@ pub(super) fn assess_absent_nodes<'a>(
                     };
                 }
             }
-            // An operator has accepted that the keys of an unreconciled volume are missing.
-            if is_tail_suspicious(profile, &slots) && !volume.is_unreconciled() {
+            // An operator has accepted that the keys of such a volume are missing.
+            let is_accepted = volume.is_unreconciled() || volume.finalization.is_some();
+            if is_tail_suspicious(profile, &slots) && !is_accepted {
                 result.undecodable_volumes.push(volume);
             }
         }

@@ -143,7 +143,7 @@ impl HistoryChecker {
         let mut volumes = BTreeSet::new();
         for volume in absent.undecodable_volumes {
             let tail = survey.get_tail(&view, volume);
-            // A lost history wrote in the current write epoch or a later one. A finalization ends that epoch.
+            // A lost history wrote in the current write epoch or a later one.
             let is_current = (tail.files.iter())
                 .any(|(_, header)| header.write_epoch >= volume.current_write_epoch());
             // The audit of a suspected tail is not repeated. A voter may only have missed a request.

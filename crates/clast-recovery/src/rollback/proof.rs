@@ -139,8 +139,9 @@ impl SlotFileSurvey {
     /// Returns the volumes of which a holder has one of these files, and those that `view` lacks.
     pub fn list_volumes(&self, view: &ClusterView) -> BTreeSet<VolumeId> {
         let files = self.headers.keys().filter(|(node, id)| {
-            (view.get_volume(id.volume))
-                .is_none_or(|volume| volume.iter_nodes().any(|holder| holder == *node))
+            (view.get_volume(id.volume)).is_none_or(|volume| {
+                volume.finalization.is_some() || volume.iter_nodes().any(|holder| holder == *node)
+            })
         });
         files.map(|(_, id)| id.volume).collect()
     }
@@ -184,7 +185,7 @@ impl SlotFileSurvey {
         }));
         // A header is only its node's claim, so each node adds at most one file, its longest.
         let mut replacements = BTreeMap::<NodeId, SlotHeader>::new();
-        if !files.is_empty() {
+        if !files.is_empty() || volume.finalization.is_some() {
             for (&(node, _), &header) in &self.headers {
                 let get_rank = |header: &SlotHeader| (header.length, header.slot_file.generation);
                 if is_replacement_with_tail(volume, node, &header)
@@ -256,12 +257,13 @@ fn find_required_holder(volume: &Volume, file: SlotFileId) -> Option<NodeId> {
 }
 
 /// Returns whether the file of `node` has a tail of `volume`, and is neither a slot of it nor superseded by one.
+/// A finalized volume is repaired without its tail, so its superseded files count too.
 fn is_replacement_with_tail(volume: &Volume, node: NodeId, header: &SlotHeader) -> bool {
     let file = header.slot_file;
     file.volume == volume.id
         && header.length > volume.committed_length
         && (volume.slots.get(file.slot.as_usize())).is_some_and(|slot| {
-            file.generation >= slot.generation
+            (file.generation >= slot.generation || volume.finalization.is_some())
                 && (node, file.generation) != (slot.node, slot.generation)
         })
 }

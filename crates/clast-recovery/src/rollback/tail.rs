@@ -29,7 +29,8 @@ pub(super) struct Tail<'a> {
     pub volume: &'a Volume,
     /// The listed slots that have such a part.
     pub files: Vec<(&'a Node, SlotHeader)>,
-    /// Other files that have it, with which a lost history may have replaced slots. Their rows are unknown.
+    /// Other files that have it, with which a lost history may have replaced slots, or which a repair has
+    /// replaced since a finalization. Their rows are unknown.
     pub replacements: Vec<(&'a Node, SlotHeader)>,
 }
 
@@ -56,10 +57,9 @@ impl Tail<'_> {
         closed_shards: &BTreeSet<u32>,
     ) -> Result<TailVerdict, MetadataError> {
         let mut assembler = ManifestAssembler::new(cluster.keys.manifest_mac);
-        let mut range = self.get_common_range(1);
         let decodable_length =
             find_common_length(self.iter_all_files(), cluster.profile.symbol_count());
-        range.end = range.end.min(decodable_length);
+        let mut range = self.volume.committed_length..decodable_length;
         let mut verdict = TailVerdict::Consistent;
         while !range.is_empty() {
             let (records, end) = self.list_records(cluster, range.clone()).await?;
@@ -199,16 +199,18 @@ impl Tail<'_> {
     ) -> Result<(Vec<ChunkIdentity>, u64), MetadataError> {
         let profile = cluster.profile;
         let mut files = Vec::from_iter(
-            self.files
-                .iter()
-                .filter(|(_, header)| header.length > range.start),
+            (self.iter_all_files()).filter(|(_, header)| header.length > range.start),
         );
         files.sort_by_key(|(_, header)| Reverse(header.length.min(range.end)));
         let (mut records, mut proven) = (BTreeMap::new(), RangeSet::default());
         let (mut end, mut answer_count, mut has_silent_holder) = (range.end, 0, false);
         let mut is_complete = false;
         for (node, header) in files {
-            let subject = AuditSubject::for_slot(self.volume, header.slot_file.slot, node);
+            // The audit of a replacement passes only if it has the row of its slot.
+            let subject = AuditSubject {
+                slot_file: header.slot_file,
+                ..AuditSubject::for_slot(self.volume, header.slot_file.slot, node)
+            };
             let audited_range = range.start..range.end.min(header.length);
             let audit = audit_batch(
                 cluster,

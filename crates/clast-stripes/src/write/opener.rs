@@ -470,6 +470,7 @@ impl Opener {
                     && volume.layout == layout
                     && view.security().has_current_tag_key(volume.id)
                     && !volume.is_unreconciled()
+                    && volume.finalization.is_none()
                     && !self.full_volumes.lock().contains(volume.id)
             })
     }

@@ -36,7 +36,7 @@ pub enum VolumeCommand {
     Finalize {
         /// Volume ID
         id: u64,
-        /// Confirm that no missing slot file can return. What only they could restore is discarded
+        /// Accept that the keys which only those files can restore are absent until they return
         #[arg(long)]
         accept_data_loss: bool,
         #[command(flatten)]
@@ -183,6 +183,12 @@ impl Report for VolumeReport {
                 "\nUnreconciled: kept as it is until the files that a recovery could not reach return."
             )?;
         }
+        if self.is_finalized {
+            writeln!(
+                output,
+                "\nFinalized: takes no new data, and keeps what absent slot files could complete."
+            )?;
+        }
         writeln!(output, "\nSLOT\tGROUP\tSITE\tNODE\tSTATE\tCOEFFICIENTS")?;
         for (index, slot) in self.slots.iter().enumerate() {
             writeln!(
@@ -198,7 +204,7 @@ impl Report for VolumeReport {
                 self.undecodable
             )?;
         }
-        if !self.unreferenced.is_empty() {
+        if !self.unreferenced.is_empty() && !self.is_finalized {
             writeln!(
                 output,
                 "\nUnreferenced ranges: {:?}. `clast volume release-unreferenced {}` frees them.",

@@ -4,6 +4,7 @@ mod backups;
 mod bucket_names;
 #[cfg(feature = "fault-injection")]
 mod failed_metadata_disks;
+mod finalization;
 mod histories;
 mod old_groups;
 mod orphaned_volumes;

@@ -26,6 +26,7 @@ fn create_volume() -> Volume {
         released: Vec::new(),
         unreferenced: Vec::new(),
         is_unreconciled: false,
+        is_finalized: false,
         owner: None,
         slots: (0..PROFILE.group_layout().slot_count())
             .map(create_slot)

@@ -130,7 +130,8 @@ async fn chunk_that_a_returning_copy_shares_is_released_after_its_revision() {
     restoration.await.unwrap();
     let mut resolved_counts = Vec::new();
     for _ in 0..2 {
-        let resolution = client.resolve_superseded_chunks(shard, false, revise_key);
+        let resolution =
+            client.resolve_superseded_chunks(shard, false, Default::default(), revise_key);
         resolved_counts.push(resolution.await.unwrap());
     }
     assert_eq!(resolved_counts, [2, 1]);

@@ -13,7 +13,7 @@ use crate::slot_files::{SLOT_HEADER_LENGTH, get_slot_path};
 
 /// The length of the record of a small manifest's copy.
 const COPY_RECORD_LENGTH: usize = 512;
-const OPTIONS: [&str; 3] = ["--nodes=9", "--catalog-shards=1", "--repair-delay=1s"];
+pub const OPTIONS: [&str; 3] = ["--nodes=9", "--catalog-shards=1", "--repair-delay=1s"];
 
 pub async fn accept_data_loss(cluster: &TestCluster, nodes: &[String]) -> Value {
     cluster.run_dev("start", nodes);
@@ -303,45 +303,6 @@ async fn finalizing_the_volumes_of_destroyed_holders_makes_the_cluster_safe() {
     wait_until_adopted(&cluster, BUCKET, 0..4).await;
 }
 
-#[cfg(feature = "fault-injection")]
-#[tokio::test]
-async fn finalization_gives_up_no_file_whose_audit_gets_no_answer() {
-    let cluster = start_cluster(&OPTIONS).await;
-    let nodes = list_running_nodes(&cluster);
-    lose_metadata(&cluster, &["identity.toml", "history"]);
-    rename_directories(&cluster, &nodes[3..], "volumes", "unmounted");
-    let report = accept_data_loss(&cluster, &nodes).await;
-    for node in &nodes[3..] {
-        cluster.set_fault(node, "refuse_audits", true);
-    }
-    remount_volumes(&cluster, &nodes[3..]);
-    cluster.run_dev("start", &["gateway-0"]);
-
-    let ids = report["unreconciled_volumes"].as_array().unwrap();
-    let finalize_volume = |id: &Value| {
-        cluster.try_command(&["volume", "finalize", &id.to_string(), "--accept-data-loss"])
-    };
-    wait_until("a finalization is refused for an audit", async || {
-        let outputs = Vec::from_iter(ids.iter().map(finalize_volume));
-        assert!(
-            outputs.iter().any(|output| !output.status.success()),
-            "every volume was finalized"
-        );
-        (outputs.iter())
-            .any(|output| String::from_utf8_lossy(&output.stderr).contains("answer the audit"))
-    })
-    .await;
-
-    for node in &nodes[3..] {
-        cluster.clear_fault(node, "refuse_audits");
-    }
-    wait_until("every volume is finalized", async || {
-        ids.iter().all(|id| finalize_volume(id).status.success())
-    })
-    .await;
-    wait_until_adopted(&cluster, BUCKET, 0..4).await;
-}
-
 #[tokio::test]
 async fn keys_return_after_a_recovery_of_their_shard_alone() {
     let cluster = start_cluster(&OPTIONS).await;
@@ -460,14 +421,14 @@ async fn undecodable_range_is_not_released_while_its_holders_can_return() {
     wait_until_adopted(&cluster, BUCKET, 0..4).await;
 }
 
-fn rename_directories(cluster: &TestCluster, nodes: &[String], old_name: &str, new_name: &str) {
+pub fn rename_directories(cluster: &TestCluster, nodes: &[String], old_name: &str, new_name: &str) {
     for directory in nodes.iter().map(|node| cluster.get_data_directory(node)) {
         fs::rename(directory.join(old_name), directory.join(new_name)).unwrap();
     }
 }
 
 /// Restarts `nodes` with the slot files in their directories `unmounted`, and with any newer ones.
-fn remount_volumes(cluster: &TestCluster, nodes: &[String]) {
+pub fn remount_volumes(cluster: &TestCluster, nodes: &[String]) {
     cluster.run_dev("kill", nodes);
     for directory in nodes.iter().map(|node| cluster.get_data_directory(node)) {
         for file in fs::read_dir(directory.join("unmounted"))
