@@ -65,6 +65,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Recoded reads](recoded-reads.md)
 - [The disk cache](disk-cache.md)
 - [Overload and slow clients](overload.md)
+- [One health table, and writes around slow holders](health-table.md)
 
 ## S3
 

@@ -33,9 +33,7 @@ use crate::gateway::Gateway;
 use crate::lease::LeaseKeeper;
 use crate::security::{self, AccessClock, CredentialCommands};
 use crate::session_lock::SessionLock;
-use crate::status::{
-    ActivityLog, DiskCommands, StatusReporter, TrafficLog, TrafficSampler, measure_node_latencies,
-};
+use crate::status::{ActivityLog, DiskCommands, StatusReporter, TrafficLog, TrafficSampler};
 use crate::usage::Accounting;
 
 /// Starts every subsystem and worker of a gateway whose session is registered.
@@ -151,7 +149,7 @@ pub(crate) fn start_gateway(
     ));
 
     // The session and the status of this gateway.
-    let (needs_restart, node_latencies) = (Arc::default(), Arc::default());
+    let needs_restart = Arc::default();
     let lease_keeper = LeaseKeeper {
         cluster: cluster.clone(),
         objects: objects.clone(),
@@ -173,11 +171,7 @@ pub(crate) fn start_gateway(
         Worker::new(lease_keeper.maintain_leases()),
         Worker::new(maintain_connections(cluster.clone())),
         Worker::new(activate_when_supported(cluster.clone())),
-        Worker::new(measure_node_latencies(
-            cluster.clone(),
-            peer_health,
-            Arc::clone(&node_latencies),
-        )),
+        Worker::new(peer_health.clone().run_surveys()),
         Worker::new(accounting.clone().run_tasks(cluster.session.gateway)),
     ]);
     for worker in workers {
@@ -192,7 +186,7 @@ pub(crate) fn start_gateway(
         wait_reasons,
         activity: ActivityLog::spawn(&cluster, reader.clone(), &tasks),
         traffic: spawn_traffic_sampler(&cluster, &reader, &writer, &tasks),
-        node_latencies,
+        peer_health,
         registry: Mutex::new(registry),
         repair_delays: repair_config.delays,
         default_scrub_interval: config.scrub_interval,

@@ -6,8 +6,7 @@
 use std::time::Duration;
 
 use clast_planner::{Node, Volume};
-use clast_runtime::failure_times::FailureTimes;
-use clast_runtime::peers::PeerHealth;
+use clast_runtime::peers::{PeerHealth, Role};
 
 use crate::holders::UnknownRedundancy;
 
@@ -15,28 +14,21 @@ use crate::holders::UnknownRedundancy;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A holder is unreachable once it has answered no probe for this long.
 const UNREACHABLE_DURATION: Duration = Duration::from_secs(5);
-/// How long a holder counts as unreachable after a query to which it sent no response. It may still
-/// answer probes, for example over a path that drops long packets.
-const SILENCE_LIFETIME: Duration = Duration::from_secs(30);
 
 /// Decides which holders a write does not wait for.
 pub struct HolderMonitor {
     peer_health: PeerHealth,
-    silent_holders: FailureTimes,
 }
 
 impl HolderMonitor {
     /// Creates a monitor that shares the probes of `peer_health`.
     pub fn new(peer_health: PeerHealth) -> Self {
-        Self {
-            peer_health,
-            silent_holders: FailureTimes::default(),
-        }
+        Self { peer_health }
     }
 
     /// Returns whether a holder of `volume` has stopped answering any request of this gateway.
     pub(crate) fn has_suspect_holder(&self, volume: &Volume) -> bool {
-        (volume.slots.iter()).any(|slot| self.peer_health.is_suspect(slot.node))
+        (volume.slots.iter()).any(|slot| self.peer_health.is_suspect(slot.node, slot.generation))
     }
 
     /// Returns the result of `query`, or `None` if `holder` is unreachable.
@@ -49,7 +41,8 @@ impl HolderMonitor {
             biased;
             result = query => match result {
                 Err(error) if error.is_silent => {
-                    self.silent_holders.record_failure(holder.id);
+                    // It may still answer probes, for example over a path that drops long packets.
+                    self.peer_health.record_failure(holder.id, Role::Verifier);
                     Ok(None)
                 }
                 result => result.map(Some),
@@ -62,14 +55,11 @@ impl HolderMonitor {
         loop {
             tokio::time::sleep(CHECK_INTERVAL).await;
             if self.peer_health.get_suspect_duration(holder.id) >= Some(UNREACHABLE_DURATION)
-                || (self
-                    .silent_holders
-                    .find_failure(holder.id, SILENCE_LIFETIME))
-                .is_some()
+                || self.peer_health.has_failed(holder.id, Role::Verifier)
             {
                 return;
             }
-            self.peer_health.probe_node(holder);
+            self.peer_health.start_probing(holder);
         }
     }
 }

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Generation, Timestamp};
+use crate::{DiskId, Generation, Timestamp};
 
 /// The most data directories of one node.
 pub const MAX_DISK_COUNT: usize = 128;
@@ -48,7 +48,7 @@ impl fmt::Display for DiskState {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskIdentity {
     /// The random number in the directory's stamp.
-    pub id: u64,
+    pub id: DiskId,
     /// Where the directory's file system was mounted.
     pub mount_point: String,
 }
@@ -96,6 +96,16 @@ pub struct NodeDisks {
 }
 
 impl NodeDisks {
+    /// Returns the data directory that is on the disk `id`.
+    pub fn find_disk(&self, id: DiskId) -> Option<&Disk> {
+        let has_id = |disk: &&Disk| {
+            disk.identity
+                .as_ref()
+                .is_some_and(|identity| identity.id == id)
+        };
+        self.entries.iter().find(has_id)
+    }
+
     /// Returns whether nothing is recorded.
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty() && self.down_slots.is_empty()

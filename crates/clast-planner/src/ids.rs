@@ -34,6 +34,10 @@ define_id! {
     SiteId(u16)
 }
 define_id! {
+    /// A disk of a node: the random number in the stamp of its data directory. A replacement has another.
+    DiskId(u64)
+}
+define_id! {
     /// A volume. Never reused.
     VolumeId(u64)
 }

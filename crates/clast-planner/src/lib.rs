@@ -28,8 +28,8 @@ pub use volume::{Finalization, RetainedFile, SalvagedFile, Slot, SlotState, Tran
 
 pub use disks::{Disk, DiskIdentity, DiskState, MAX_DISK_COUNT, MAX_DISK_TEXT_LENGTH, NodeDisks};
 pub use ids::{
-    ChunkAddress, GatewayId, GatewaySession, Generation, NodeId, SiteId, SlotFileId, SlotIndex,
-    VolumeEpoch, VolumeId, WriteEpoch,
+    ChunkAddress, DiskId, GatewayId, GatewaySession, Generation, NodeId, SiteId, SlotFileId,
+    SlotIndex, VolumeEpoch, VolumeId, WriteEpoch,
 };
 pub use range_set::{RangeSet, split_range};
 pub use site_limit::{get_site_slot_limit, has_site_limit_slack, preserves_spare_nodes};

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use clast_planner::DiskId;
 pub use clast_planner::DiskState;
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +57,9 @@ pub struct IoReport {
     pub queue_delay: Duration,
     /// The disk time of its own operation.
     pub service_time: Duration,
+    /// The disk, in the response to a read or an append.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disk: Option<DiskId>,
 }
 
 /// What a disk's queue has observed.

@@ -3,7 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | [`cluster`], [`keys`] | The gateway's identity, and its clients of the nodes and the metadata |
-//! | [`peers`], [`failure_times`] | The health and load of each node, and its recent failures in one role |
+//! | [`peers`] | The health and load of each site, node and disk |
 //! | [`audit`], [`certifier`] | Verify stored records and coefficient matrices |
 //! | [`damage`], [`history`] | Carry observations between subsystems |
 //! | [`admission`], [`compute`] | Bound memory and CPU use |
@@ -15,7 +15,6 @@ pub mod certifier;
 pub mod cluster;
 pub mod compute;
 pub mod damage;
-pub mod failure_times;
 pub mod history;
 pub mod keys;
 pub mod metrics;

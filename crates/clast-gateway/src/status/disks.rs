@@ -182,7 +182,7 @@ fn describe_disk(topology: &Topology, node: &Node, disk: &Disk) -> DiskReport {
         node: node.name.clone(),
         site: get_site_name(topology, node.site),
         directory: disk.directory.clone(),
-        id: identity.map(|identity| format!("{:016x}", identity.id)),
+        id: identity.map(|identity| format!("{:016x}", identity.id.0)),
         mount_point: identity.map(|identity| identity.mount_point.clone()),
         state: disk.state,
         cause: disk.cause.clone(),

@@ -22,7 +22,7 @@ mod verdict;
 mod volume;
 mod warnings;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +38,7 @@ use clast_planner::{Membership, Node, NodeId, SiteId, Topology, Volume, VolumeId
 use clast_recovery::WaitReasons;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::history::HistoryGuard;
+use clast_runtime::peers::PeerHealth;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
@@ -54,7 +55,7 @@ pub use self::report::{
     ErrorReport, GatewayReport, NodeReport, RepairReport, SlotReport, SlotStatus, StatReport,
     StatusReport, VolumeReport,
 };
-pub(crate) use self::slow_nodes::{NodeLatencies, measure_node_latencies};
+use self::slow_nodes::list_slow_nodes;
 pub use self::startup::{STARTING_MESSAGE, StartupMonitor};
 pub use self::stop_check::{
     StopFinding, StopFindingKind, StopReport, StopRequest, UnknownNameError,
@@ -82,7 +83,7 @@ pub struct StatusReporter {
     pub(crate) wait_reasons: WaitReasons,
     pub(crate) activity: ActivityLog,
     pub(crate) traffic: TrafficLog,
-    pub(crate) node_latencies: Arc<NodeLatencies>,
+    pub(crate) peer_health: PeerHealth,
     pub(crate) registry: Mutex<Registry>,
     pub(crate) repair_delays: RepairDelays,
     pub(crate) default_scrub_interval: Duration,
@@ -188,7 +189,7 @@ impl StatusReporter {
         let members = topology
             .nodes()
             .filter(|node| node.membership != Membership::Removed);
-        let nodes = describe_nodes(self.cluster.profile, &self.node_latencies, &view, members);
+        let nodes = describe_nodes(self.cluster.profile, &self.peer_health, &view, members);
         let unhealthy_volumes =
             Vec::from_iter(view.volumes().filter(|volume| !volume.is_healthy(topology)));
         let unavailable_counts: Vec<_> = unhealthy_volumes
@@ -287,7 +288,7 @@ fn get_site_name(topology: &Topology, site: SiteId) -> String {
 /// Visits every volume.
 fn describe_nodes<'a>(
     profile: Profile,
-    latencies: &NodeLatencies,
+    peer_health: &PeerHealth,
     view: &ClusterView,
     nodes: impl Iterator<Item = &'a Node>,
 ) -> Vec<NodeReport> {
@@ -301,11 +302,12 @@ fn describe_nodes<'a>(
             *retained_file_counts.entry(node).or_default() += 1;
         }
     }
-    Vec::from_iter(nodes.map(|node| describe_node(latencies, view, node, &retained_file_counts)))
+    let slow_nodes = list_slow_nodes(peer_health, view.topology());
+    Vec::from_iter(nodes.map(|node| describe_node(&slow_nodes, view, node, &retained_file_counts)))
 }
 
 fn describe_node(
-    latencies: &NodeLatencies,
+    slow_nodes: &HashSet<NodeId>,
     view: &ClusterView,
     node: &Node,
     retained_file_counts: &HashMap<NodeId, usize>,
@@ -315,7 +317,7 @@ fn describe_node(
         site: get_site_name(view.topology(), node.site),
         address: node.address.to_string(),
         is_up: node.is_up(),
-        is_slow: latencies.is_slow(node),
+        is_slow: slow_nodes.contains(&node.id),
         is_quarantined: node.quarantined,
         membership: node.membership.to_string(),
         maintenance_end: format_maintenance_end(node),

@@ -33,9 +33,9 @@ impl StatusReporter {
             nodes.iter().filter(|node| node.is_up()).collect(),
         )
         .await;
-        let (profile, latencies) = (self.cluster.profile, self.node_latencies.clone());
+        let (profile, peer_health) = (self.cluster.profile, self.peer_health.clone());
         let describe = move || {
-            let reports = describe_nodes(profile, &latencies, &view, nodes.iter());
+            let reports = describe_nodes(profile, &peer_health, &view, nodes.iter());
             Vec::from_iter(nodes.iter().zip(reports).map(|(node, report)| {
                 let formats = results.remove(&node.id).and_then(Result::ok);
                 NodeListEntry {

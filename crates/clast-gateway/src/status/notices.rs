@@ -27,7 +27,7 @@ const NOTICE_SOURCES: &[(&str, DescribeNotice)] = &[
         describe_pending_activation(&status.cluster, view)
     }),
     ("slow_nodes", |status, view| {
-        describe_slow_nodes(&status.cluster, &status.node_latencies, view)
+        describe_slow_nodes(&status.cluster, &status.peer_health, view.topology())
     }),
     ("waveform_review", |_, view| describe_unreviewed_marks(view)),
     ("waveform_recovery", |_, view| {

@@ -14,8 +14,7 @@ use clast_planner::repair::{
 use clast_planner::{Node, NodeId, SlotIndex, SlotState, Topology, Transfer, Volume};
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
-use clast_runtime::failure_times::FailureTimes;
-use clast_runtime::peers::PeerHealth;
+use clast_runtime::peers::{PeerHealth, Role};
 use parking_lot::Mutex;
 
 use super::downtime::UnstableNodes;
@@ -25,8 +24,6 @@ use super::reverification::{ReverifiedRanges, Reverifier};
 use super::silence::is_silent;
 use super::{RepairError, may_omit_ranges};
 
-/// How long a node that failed as a newcomer is not the destination of a move.
-const NEWCOMER_AVOIDANCE_DURATION: Duration = Duration::from_secs(60);
 /// Added to the slot count of a silent or unstable node, which makes it the last choice of its site.
 const SILENT_NODE_PENALTY: usize = 1 << 24;
 /// After a volume is created, another is expected for this long.
@@ -38,9 +35,6 @@ pub(super) struct TargetPlanner {
     peer_health: PeerHealth,
     certifier: Arc<Certifier>,
     unstable_nodes: UnstableNodes,
-    /// When each node last failed as a newcomer. The emptiest node attracts every move of its site,
-    /// so a broken one would otherwise fail them all in turn.
-    newcomer_failure_times: FailureTimes,
     /// The highest number of volumes, and when it was first seen.
     volume_count_peak: Mutex<(usize, Instant)>,
     pub reverifier: Reverifier,
@@ -60,14 +54,14 @@ impl TargetPlanner {
             peer_health,
             certifier,
             unstable_nodes,
-            newcomer_failure_times: FailureTimes::default(),
             volume_count_peak: Mutex::new((0, Instant::now())),
             reverifier: Reverifier::default(),
         }
     }
 
+    /// The emptiest node attracts every move of its site, so a broken one would fail them all in turn.
     pub fn record_newcomer_failure(&self, node: NodeId) {
-        self.newcomer_failure_times.record_failure(node);
+        self.peer_health.record_failure(node, Role::Newcomer);
     }
 
     /// Returns whether `transfer` replaces a holder that keeps restarting, and so outlasts its
@@ -79,15 +73,16 @@ impl TargetPlanner {
             && self.unstable_nodes.contains(holder)
     }
 
-    /// Returns a planner that avoids the nodes that recently failed as newcomers, or keep restarting.
+    /// Returns a planner that avoids the nodes that recently failed as newcomers, are slow or keep restarting.
     pub fn build_move_planner<'a>(&self, view: &'a ClusterView) -> MovePlanner<'a> {
-        (self.newcomer_failure_times).remove_expired_failures(NEWCOMER_AVOIDANCE_DURATION);
-        let failed_nodes = self.newcomer_failure_times.list_nodes();
+        let health = &self.peer_health;
+        let is_late =
+            |node: &Node| health.has_failed(node.id, Role::Newcomer) || health.is_slow(node);
         MovePlanner::new(
             self.cluster.profile,
             view.topology(),
             view.count_planned_slots(),
-            |node| !failed_nodes.contains(&node.id) && !self.unstable_nodes.contains(node.id),
+            |node| !is_late(node) && !self.unstable_nodes.contains(node.id),
             self.select_rebalancing(view),
         )
     }

@@ -168,6 +168,7 @@ impl SlotFile {
             Ok(result) = receiver => return result.map(|service_time| IoReport {
                 queue_delay: arrival_time.elapsed().saturating_sub(service_time),
                 service_time,
+                disk: None,
             }),
             () = self.queue().wait_until_stalled() => SlotError::DiskStalled,
             () = tokio::time::sleep(APPEND_TIMEOUT) => SlotError::Timeout,

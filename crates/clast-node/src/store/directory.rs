@@ -63,7 +63,7 @@ impl DataDirectory {
         queue.record_progress();
         let directory = Self {
             identity: DiskIdentity {
-                id: stamp.disk_id,
+                id: clast_planner::DiskId(stamp.disk_id),
                 mount_point,
             },
             restriction_lock: Default::default(),

@@ -30,7 +30,7 @@ impl LoadPolicy {
         let id = stamp.as_ref().and_then(|stamp| stamp.disk_id);
         match self {
             Self::Stamped if stamp.is_none() => Err(DirectoryError::Empty { path: path.into() }),
-            Self::SameOrReplacement(known) | Self::Replacement(known) if id != Some(known.id) => {
+            Self::SameOrReplacement(known) | Self::Replacement(known) if id != Some(known.id.0) => {
                 check_mount(find_mount_point(path), known)
             }
             Self::Replacement(_) => Err(DirectoryError::Failed { path: path.into() }),

@@ -8,6 +8,8 @@ use std::{collections::HashMap, time::Duration};
 use clast_planner::{NodeId, SiteId};
 use tokio::time::Instant;
 
+use super::link::Transfer;
+
 /// A shorter response fits into a small window too.
 const MIN_RESPONSE_LENGTH: u64 = 512 << 10;
 /// The mean of a site covers about this many responses.
@@ -27,24 +29,19 @@ pub(super) struct TransferMonitor {
     replacement_time: Option<Instant>,
 }
 
-/// A response that has just arrived.
-pub struct Transfer {
-    /// When its request was sent.
-    pub start_time: Instant,
-    /// The part of its latency that the node spent at the disk.
-    pub disk_time: Duration,
-    /// The length of its payload.
-    pub length: u64,
-}
-
 impl TransferMonitor {
     /// Returns whether the connection to `node` should be replaced now.
-    pub fn record_transfer(&mut self, node: NodeId, site: SiteId, transfer: &Transfer) -> bool {
+    pub fn record_transfer(
+        &mut self,
+        node: NodeId,
+        site: SiteId,
+        transfer: &Transfer,
+        now: Instant,
+    ) -> bool {
         if transfer.length < MIN_RESPONSE_LENGTH {
             return false;
         }
-        let now = Instant::now();
-        let duration = (now - transfer.start_time).saturating_sub(transfer.disk_time);
+        let duration = transfer.network_time;
         let mean = self.means_by_site.entry(site).or_insert(duration);
         let is_slow = duration > 2 * *mean + SLOW_MARGIN;
         *mean = (*mean * (SAMPLE_COUNT - 1) + duration.min(2 * *mean + SLOW_MARGIN)) / SAMPLE_COUNT;
@@ -80,11 +77,11 @@ mod tests {
     ) -> bool {
         let transfer = Transfer {
             start_time: Instant::now(),
-            disk_time: Duration::from_millis(disk_ms),
+            network_time: Duration::from_millis(link_ms),
             length: MIN_RESPONSE_LENGTH,
         };
         tokio::time::advance(Duration::from_millis(link_ms + disk_ms)).await;
-        (0..count).any(|_| monitor.record_transfer(node, site, &transfer))
+        (0..count).any(|_| monitor.record_transfer(node, site, &transfer, Instant::now()))
     }
 
     #[tokio::test(start_paused = true)]

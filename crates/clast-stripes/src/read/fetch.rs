@@ -19,7 +19,7 @@ use super::budget::RecoveryBudget;
 use super::cache::RunCache;
 use super::disk_cache::DiskCache;
 use super::metrics::ReadMetrics;
-use super::request::{RecodingFailures, RecordSource};
+use super::request::RecordSource;
 use super::segment::Segment;
 use super::shedding::CONGESTION_THRESHOLD;
 use super::window::{ChunkRead, SymbolMap, Window};
@@ -44,7 +44,6 @@ pub(super) struct Fetcher {
     damage_reporter: DamageReporter,
     pub metrics: ReadMetrics,
     budget: RecoveryBudget,
-    pub recoding_failures: RecodingFailures,
     cache: Option<Arc<RunCache>>,
     disk_cache: Option<Arc<DiskCache>>,
 }
@@ -72,7 +71,6 @@ impl Fetcher {
             damage_reporter,
             metrics,
             budget: RecoveryBudget::new(recovery_memory_limit),
-            recoding_failures: RecodingFailures::default(),
             cache: (cache_size > 0).then(|| Arc::new(RunCache::new(cluster.profile, cache_size))),
             disk_cache: config
                 .disk_cache
@@ -89,7 +87,8 @@ impl Fetcher {
             return 0;
         };
         let suspects = volume.slots.iter().filter(|slot| {
-            !slot.is_available(view.topology()) || self.peer_health.is_suspect(slot.node)
+            !slot.is_available(view.topology())
+                || self.peer_health.is_suspect(slot.node, slot.generation)
         });
         suspects.count()
     }
@@ -206,7 +205,6 @@ impl Fetcher {
             peer_health: &self.peer_health,
             damage_reporter: &self.damage_reporter,
             metrics: &self.metrics,
-            recoding_failures: &self.recoding_failures,
             topology: view.topology(),
             volume,
             window,

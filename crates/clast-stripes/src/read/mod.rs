@@ -15,7 +15,7 @@
 //! | `attempt`, `holders` | Get the symbols of a window despite failed, late and corrupt holders |
 //! | `budget` | Limits the memory of recoveries and the rate of hedges |
 //! | `request` | Reads a run from one holder, and decides when that holder is late or backlogged |
-//! | `recoded`, `recoded_request`, `recoding_failures` | Fetch the weighted sum of a site's runs from one of its nodes |
+//! | `recoded`, `recoded_request` | Fetch the weighted sum of a site's runs from one of its nodes |
 //! | `fragments` | Verifies and decodes fragments (I6) |
 //! | `export` | Reads and verifies one stored fragment |
 

@@ -1,4 +1,7 @@
 //! Requests to combiners, and the nodes that recoded reads avoid after a failure.
+//!
+//! A failed request does not show whether the combiner or a source is at fault. So it only selects how
+//! runs are fetched, and has no effect on direct reads or on repair.
 
 use std::time::{Duration, SystemTime};
 
@@ -6,7 +9,7 @@ use clast_planner::{NodeId, SiteId};
 use clast_protocol::{Combine, CombineSource, IoReport, ReadClaims, SlotError, SourceError};
 use clast_rpc::{CallError, FormatVersion, TransportError};
 use clast_runtime::cluster::get_peer;
-use clast_runtime::peers::OpenRequest;
+use clast_runtime::peers::{OpenRequest, Role};
 use tokio::time::Instant;
 
 use super::holders::{Combiners, SumRequest, SumResponse};
@@ -20,8 +23,6 @@ const TICKET_LIFETIME: Duration = Duration::from_mins(1);
 /// A combiner waits this much longer than twice the greatest queue delay of its sources. It then
 /// names a silent source before its own answer is overdue.
 const SOURCE_TIMEOUT_MARGIN: Duration = Duration::from_millis(600);
-const SOURCE_AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
-const COMBINER_AVOIDANCE_DURATION: Duration = Duration::from_mins(10);
 
 impl RecordSource<'_> {
     fn get_holder_id(&self, slot: usize) -> NodeId {
@@ -57,7 +58,7 @@ impl RecordSource<'_> {
     fn record_combiner_failure(&self, request: &SumRequest) {
         self.metrics.failed_sums.inc();
         let combiner = self.get_holder_id(request.combiner_slot);
-        self.recoding_failures.combiners.record_failure(combiner);
+        self.peer_health.record_failure(combiner, Role::Combiner);
     }
 
     /// Records what a combiner reports about its sources, and returns those that failed.
@@ -74,13 +75,13 @@ impl RecordSource<'_> {
                     // Only a node's own report may make this gateway refuse reads.
                     let limit = MAX_QUEUE_DELAY.max(self.get_load(slot).queue_delay);
                     report.queue_delay = report.queue_delay.min(limit);
-                    open_request.record_report(report);
+                    open_request.record_relayed_report(report);
                 }
                 Err(SourceError::Failed(SlotError::Overloaded { .. })) => {}
                 Err(error) => {
                     let (file, node) = self.locate_record(slot, 0);
                     tracing::debug!(?file, %error, "a combiner omitted a source");
-                    self.recoding_failures.sources.record_failure(node);
+                    self.peer_health.record_failure(node, Role::Source);
                 }
             }
         }
@@ -92,21 +93,18 @@ impl Combiners for RecordSource<'_> {
     fn get_recoding_site(&self, slot: usize) -> Option<SiteId> {
         let holder = self.get_holder(slot)?;
         let range = self.window.get_record_range(0..self.window.reads.len());
-        let failures = &self.recoding_failures.sources;
         // While format 2 is active, some nodes may lack the methods.
         let may_recode = self.cluster.rpc.get_active_format() > FormatVersion::V2
             && range.end - range.start >= MIN_RUN_LENGTH
             && self.is_in_other_site(holder)
-            && failures
-                .find_failure(holder.id, SOURCE_AVOIDANCE_DURATION)
-                .is_none();
+            && !self.peer_health.has_failed(holder.id, Role::Source);
         may_recode.then_some(holder.site)
     }
 
     fn choose_combiner(&self, slots: &[usize]) -> usize {
-        let failures = &self.recoding_failures.combiners;
         let combiner = slots.iter().min_by_key(|&&slot| {
-            let time = failures.find_failure(self.get_holder_id(slot), COMBINER_AVOIDANCE_DURATION);
+            let time =
+                (self.peer_health).find_failure_expiry(self.get_holder_id(slot), Role::Combiner);
             (time, rand::random::<u32>())
         });
         *combiner.expect("a sum has sources")
@@ -120,8 +118,10 @@ impl Combiners for RecordSource<'_> {
             return SumResponse::Failed;
         };
         let (peer, peer_health) = (get_peer(combiner), self.peer_health);
-        let open_request = |&slot| (slot, peer_health.open_request(self.get_holder_id(slot)));
-        let open_requests = Vec::from_iter(request.sums.slots.iter().map(open_request));
+        let open_request = |&slot| Some((slot, self.open_request(slot)?));
+        let Some(open_requests) = request.sums.slots.iter().map(open_request).collect() else {
+            return SumResponse::Failed;
+        };
         let call = self.call_holder(&peer, &combine);
         let start_time = Instant::now();
         match call.await {
@@ -152,7 +152,7 @@ impl Combiners for RecordSource<'_> {
                 tracing::debug!(node = combiner.name, %error, "a combiner failed");
                 let is_rejection = matches!(error, CallError::NotSent(TransportError::Rejected(_)));
                 if is_node_failure(&error) && !is_rejection {
-                    peer_health.record_failure(combiner);
+                    peer_health.record_connection_error(combiner);
                     return SumResponse::Unreachable(request.combiner_slot);
                 }
             }
@@ -170,7 +170,7 @@ impl Combiners for RecordSource<'_> {
         tracing::warn!(volume = %self.volume.id, ?slots, combiner_slot, "a read found a wrong sum");
         self.record_combiner_failure(request);
         for &slot in slots {
-            (self.recoding_failures.sources).record_failure(self.get_holder_id(slot));
+            (self.peer_health).record_failure(self.get_holder_id(slot), Role::Source);
         }
     }
 }

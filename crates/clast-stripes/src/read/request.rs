@@ -10,8 +10,7 @@ use clast_protocol::{IoClass, IoReport, Read, SlotError};
 use clast_rpc::{CallError, Client, ConnectionMonitor, Method, Payload, Peer, TransportError};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use clast_runtime::damage::{DamageReport, DamageReporter};
-use clast_runtime::failure_times::FailureTimes;
-use clast_runtime::peers::{PeerHealth, PeerLoad, Transfer};
+use clast_runtime::peers::{DiskLoad, OpenRequest, PeerHealth};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -41,23 +40,12 @@ const MIN_OPEN_REQUEST_COUNT: u32 = 4;
 /// disks to choose. It is about one read, because a higher cost leaves those disks underused.
 const DAMAGED_SITE_COST: Duration = Duration::from_millis(15);
 
-/// A failed request does not show whether the combiner or a source is at fault. So this record only
-/// selects how runs are fetched, and has no effect on a node's health or on repair.
-#[derive(Default)]
-pub(super) struct RecodingFailures {
-    /// These combine only if every other source has failed more recently.
-    pub combiners: FailureTimes,
-    /// These are read directly.
-    pub sources: FailureTimes,
-}
-
 /// The holders of one window, according to one view of the cluster.
 pub(super) struct RecordSource<'a> {
     pub cluster: &'a ClusterHandle,
     pub peer_health: &'a PeerHealth,
     pub damage_reporter: &'a DamageReporter,
     pub metrics: &'a ReadMetrics,
-    pub recoding_failures: &'a RecodingFailures,
     pub topology: &'a Topology,
     pub volume: &'a Volume,
     pub window: Window<'a>,
@@ -103,8 +91,15 @@ impl RecordSource<'_> {
         self.topology.get_node(self.locate_record(slot, 0).1)
     }
 
-    pub(super) fn get_load(&self, slot: usize) -> PeerLoad {
-        self.peer_health.get_load(self.locate_record(slot, 0).1)
+    pub(super) fn get_load(&self, slot: usize) -> DiskLoad {
+        let (file, node) = self.locate_record(slot, 0);
+        self.peer_health.get_load(node, file.generation)
+    }
+
+    /// Registers a read of `slot`, unless its holder is unknown.
+    pub(super) fn open_request(&self, slot: usize) -> Option<OpenRequest<'_>> {
+        let generation = self.locate_record(slot, 0).0.generation;
+        Some((self.peer_health).open_request(self.get_holder(slot)?, generation))
     }
 
     fn build_request(&self, slot: usize, chunks: Range<usize>) -> Read {
@@ -186,7 +181,9 @@ impl Holders for RecordSource<'_> {
             if (1..chunk_count).any(|chunk| self.locate_record(slot, chunk) != location) {
                 return SlotStatus::Failed;
             }
-        } else if entry.is_available(self.topology) && !self.peer_health.is_suspect(entry.node) {
+        } else if entry.is_available(self.topology)
+            && !self.peer_health.is_suspect(entry.node, entry.generation)
+        {
             return SlotStatus::Available;
         }
         SlotStatus::Suspect
@@ -225,19 +222,14 @@ impl Holders for RecordSource<'_> {
         let peer_health = self.peer_health;
         let holder = self.get_holder(slot).ok_or(RequestError::Unavailable)?;
         let (peer, request) = (get_peer(holder), self.build_request(slot, chunks));
-        let (open_request, start_time) = (peer_health.open_request(holder.id), Instant::now());
+        let open_request = peer_health.open_request(holder, request.slot_file.generation);
+        let start_time = Instant::now();
         match self.call_holder(&peer, &request).await {
             Ok((report, bytes)) if bytes.len() as u64 == request.length => {
                 tracing::trace!(node = holder.name, length = request.length,
                     latency = ?start_time.elapsed(), ?report, "received a run");
                 self.time_response(slot, false, start_time, report);
-                open_request.record_report(report);
-                let transfer = Transfer {
-                    start_time,
-                    disk_time: report.queue_delay.saturating_add(report.service_time),
-                    length: request.length,
-                };
-                if peer_health.record_transfer(holder, &transfer) {
+                if open_request.record_response(report, request.length) {
                     self.metrics.slow_connections.inc();
                 }
                 if report.service_time > MAX_SERVICE_TIME
@@ -262,7 +254,7 @@ impl Holders for RecordSource<'_> {
             Err(error) => {
                 tracing::debug!(node = holder.name, file = ?request.slot_file, %error, "read failed");
                 if is_node_failure(&error) {
-                    peer_health.record_failure(holder);
+                    peer_health.record_connection_error(holder);
                 }
                 Err(RequestError::Unavailable)
             }
@@ -317,7 +309,8 @@ impl Holders for RecordSource<'_> {
                 requests.collect(),
                 self.damage_reporter.clone(),
             );
-            (self.peer_health).record_stuck_read(holder, self.build_request(slot, 0..1), check);
+            let trial = self.build_request(slot, 0..self.window.reads.len());
+            self.peer_health.record_stuck_read(holder, trial, check);
         }
     }
 }

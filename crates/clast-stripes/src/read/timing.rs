@@ -133,6 +133,7 @@ mod tests {
                 start_time: get_time(200),
                 end_time: get_time(260),
                 report: IoReport {
+                    disk: None,
                     queue_delay,
                     service_time: Duration::from_millis(12),
                 },

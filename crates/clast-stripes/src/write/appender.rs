@@ -1,39 +1,32 @@
 //! Encodes stripes into records and sends them to all holders of one open volume.
 
-use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use clast_codec::{Encoder, TagKey, hash_chunk};
 use clast_metadata::ChunkRef;
-use clast_planner::{ChunkAddress, NodeId, RangeSet, SlotFileId, Topology, Volume};
+use clast_planner::{
+    ChunkAddress, NodeId, RangeSet, Slot, SlotFileId, Topology, Volume, WriteEpoch,
+};
 use clast_protocol::record::{ChunkIdentity, ChunkKind, RecordBuilder, get_record_length};
 use clast_protocol::{Append, Deallocate, IoClass, OpenSlot, SlotError};
 use clast_rpc::{CallError, Method, Payload, Peer, TransportError};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use clast_runtime::compute::run_job;
-use clast_runtime::peers::PeerHealth;
-use futures::future::{Fuse, join_all};
+use clast_runtime::peers::AppendResponse;
+use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 
+use super::holders::{HolderPolicy, MAX_OUTAGE_DURATION, MIN_LAG, StallMonitor};
 use super::stripe::StripeData;
 use crate::progress::{MAX_TRANSFER_DURATION, run_while_progressing};
 
 /// An append fails when its holder has answered no earlier request of this gateway for this long.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// A holder has stalled when it takes this much longer than twice the time that most holders took.
-/// A relative limit detects a stuck disk quickly, but tolerates a cluster that is slow as a whole.
-const STALL_MARGIN: Duration = Duration::from_secs(3);
-
-/// The same margin for a holder that answers no probe either.
-const SILENCE_MARGIN: Duration = Duration::from_millis(300);
 
 /// A stripe with the position of its first record in the volume's record space.
 #[derive(Clone)]
@@ -72,54 +65,47 @@ impl Batch {
 pub(super) struct HolderError {
     pub(super) nodes: Vec<NodeId>,
     pub(super) is_disk_full: bool,
-    /// Whether the nodes only lag behind the others.
-    pub(super) is_slow: bool,
     cause: String,
 }
 
 /// The connection to the holders of a volume in one write epoch.
 pub(super) struct Appender {
     cluster: Arc<ClusterHandle>,
-    peer_health: PeerHealth,
+    policy: HolderPolicy,
     /// The table entry at the time of opening.
     pub(super) volume: Volume,
     peers: Vec<Peer>,
     encoder: Encoder,
     key_id: u32,
     tag_key: Arc<TagKey>,
-    /// Appends wait for these while they answer, because the next volume would have them too.
-    required_nodes: HashSet<NodeId>,
 }
 
 impl Appender {
     /// Makes the current write epoch of `volume` durable on all its holders (I9).
     pub(super) async fn open(
-        cluster: Arc<ClusterHandle>,
-        peer_health: PeerHealth,
+        policy: HolderPolicy,
         topology: &Topology,
         volume: Volume,
         (key_id, tag_key): (u32, Arc<TagKey>),
-        required_nodes: HashSet<NodeId>,
     ) -> Result<Self, HolderError> {
         let peers = volume.slots.iter().map(|slot| {
             let peer = topology.get_node(slot.node).map(get_peer);
             peer.ok_or_else(|| HolderError {
                 nodes: vec![slot.node],
                 is_disk_full: false,
-                is_slow: false,
                 cause: format!("holder {} is not in the node table", slot.node),
             })
         });
         let (write_epoch, length) = (volume.current_write_epoch(), volume.committed_length);
-        let mut appender = Self {
+        let cluster = Arc::clone(&policy.cluster);
+        let appender = Self {
             peers: peers.collect::<Result<_, _>>()?,
             encoder: Encoder::new(volume.get_layout(cluster.profile), &volume.matrix),
             cluster,
-            peer_health,
+            policy,
             volume,
             key_id,
             tag_key,
-            required_nodes: HashSet::new(),
         };
         let volume = &appender.volume;
         let build_request = |slot_file: SlotFileId| OpenSlot {
@@ -132,8 +118,12 @@ impl Appender {
             history: appender.cluster.get_history(),
         };
         let payloads = vec![Payload::empty(); appender.peers.len()];
-        appender.call_holders(build_request, payloads).await?;
-        appender.required_nodes = required_nodes;
+        // Volumes are never deleted, so one that has just been created is worth a longer wait.
+        let min_lag = match write_epoch {
+            WriteEpoch(1) => MAX_OUTAGE_DURATION,
+            _ => MIN_LAG,
+        };
+        (appender.call_holders(build_request, payloads, min_lag, |_, ()| {})).await?;
         Ok(appender)
     }
 
@@ -142,6 +132,7 @@ impl Appender {
         self: Arc<Self>,
         batch: Batch,
     ) -> Result<Vec<ChunkRef>, HolderError> {
+        let length = batch.get_slot_length() as u64;
         let Batch { chunks, records } = batch;
         let references = Vec::from_iter(chunks.iter().map(|&(reference, _)| reference));
         let class = (chunks.iter()).fold(IoClass::Background, |class, (_, data)| {
@@ -154,8 +145,21 @@ impl Appender {
             class,
         };
         let payloads = records.into_iter().map(Payload::from).collect();
-        self.call_holders(build_request, payloads).await?;
-        Ok(references)
+        let (start_time, mut reports) = (Instant::now(), Vec::new());
+        let add_report = |slot, report| reports.push((slot, report, start_time.elapsed()));
+        let result = (self.call_holders(build_request, payloads, MIN_LAG, add_report)).await;
+        let view = self.cluster.get_view();
+        let responses = reports.into_iter().filter_map(|(slot, report, latency)| {
+            let slot: &Slot = &self.volume.slots[slot];
+            Some(AppendResponse {
+                node: view.topology().get_node(slot.node)?,
+                file: slot.generation,
+                report,
+                latency,
+            })
+        });
+        (self.policy.peer_health).record_append(&Vec::from_iter(responses), length, start_time);
+        result.map(|()| references)
     }
 
     /// Asks each holder once to free `range`, which this write epoch must never commit. A holder
@@ -227,11 +231,14 @@ impl Appender {
         }
     }
 
-    /// Calls all holders concurrently, and fails as soon as one of them fails or stalls.
+    /// Calls all holders concurrently, and fails as soon as one of them fails, or stalls by at least
+    /// `min_lag`. The next volumes avoid that holder.
     async fn call_holders<M: Method<Error = SlotError>>(
         &self,
         build_request: impl Fn(SlotFileId) -> M,
         payloads: Vec<Payload>,
+        min_lag: Duration,
+        mut handle_response: impl FnMut(usize, M::Response),
     ) -> Result<(), HolderError> {
         let mut calls = FuturesUnordered::new();
         for ((slot, _), payload) in self.volume.iter_slots().zip(payloads) {
@@ -255,88 +262,39 @@ impl Appender {
                 (slot.as_usize(), result.await.unwrap_or(Err(timeout_error)))
             });
         }
-        let started_at = Instant::now();
-        let pending_slots = Mutex::new(BTreeSet::from_iter(0..calls.len()));
-        let mut stall = pin!(Fuse::terminated());
-        loop {
-            let response = tokio::select! {
-                biased;
-                response = calls.next() => response,
-                slots = &mut stall => {
-                    let slots: BTreeSet<usize> = slots;
-                    let cause = format!("no response in {:.1?}", started_at.elapsed());
-                    let is_silent = |&slot: &usize| self.peer_health.is_suspect(self.volume.slots[slot].node);
-                    let is_slow = !slots.iter().any(is_silent);
-                    return Err(HolderError { is_slow, ..self.describe_failure(slots, cause) });
-                }
-            };
-            match response {
-                None => return Ok(()),
-                Some((slot, Ok(_))) => pending_slots.lock().remove(&slot),
-                Some((slot, Err(error))) => {
-                    return Err(HolderError {
+        let (holders, start_time) = (Vec::from_iter(self.volume.iter_nodes()), Instant::now());
+        let monitor = StallMonitor::new(&self.policy, &holders);
+        let collect_responses = async {
+            while let Some((slot, result)) = calls.next().await {
+                let (response, _) = result.map_err(|error| {
+                    self.policy.record_failure(holders[slot]);
+                    HolderError {
                         is_disk_full: error == CallError::Remote(SlotError::DiskFull),
-                        ..self.describe_failure([slot], error)
-                    });
-                }
-            };
-            if pending_slots.lock().len() == self.cluster.profile.tolerance() {
-                stall.set(
-                    self.wait_for_stall(&pending_slots, started_at.elapsed())
-                        .fuse(),
-                );
+                        ..self.describe_failure(vec![holders[slot]], error)
+                    }
+                })?;
+                handle_response(slot, response);
+                monitor.record_response(holders[slot]);
             }
-        }
-    }
-
-    /// Returns those of `pending_slots` that have stalled, given that most holders took `duration`.
-    async fn wait_for_stall(
-        &self,
-        pending_slots: &Mutex<BTreeSet<usize>>,
-        duration: Duration,
-    ) -> BTreeSet<usize> {
-        sleep(duration + SILENCE_MARGIN).await;
-        let (view, health) = (self.cluster.get_view(), &self.peer_health);
-        let mut outages = FuturesUnordered::new();
-        for &slot in &*pending_slots.lock() {
-            if let Some(node) = view.topology().get_node(self.volume.slots[slot].node) {
-                outages.push(health.wait_until_suspect(node));
-            }
-        }
-        let find_silent_slots = async {
-            while outages.next().await.is_some() {
-                let mut slots = pending_slots.lock().clone();
-                slots.retain(|&slot| health.is_suspect(self.volume.slots[slot].node));
-                if !slots.is_empty() {
-                    return slots;
-                }
-            }
-            std::future::pending().await
+            Ok(())
         };
-        let mut find_silent_slots = pin!(find_silent_slots);
-        if let Ok(slots) = timeout(STALL_MARGIN - SILENCE_MARGIN, &mut find_silent_slots).await {
-            return slots;
-        }
-        let mut slots = pending_slots.lock().clone();
-        slots.retain(|&slot| !self.required_nodes.contains(&self.volume.slots[slot].node));
-        match slots.is_empty() {
-            true => find_silent_slots.await,
-            false => slots,
+        tokio::select! {
+            biased;
+            result = collect_responses => result,
+            nodes = monitor.wait_for_stall(min_lag) => {
+                let cause = format!("no response in {:.1?}", start_time.elapsed());
+                Err(self.describe_failure(nodes, cause))
+            }
         }
     }
 
-    fn describe_failure(
-        &self,
-        slots: impl IntoIterator<Item = usize>,
-        cause: impl std::fmt::Display,
-    ) -> HolderError {
-        let (nodes, names): (_, Vec<_>) = (slots.into_iter())
-            .map(|slot| (self.volume.slots[slot].node, self.peers[slot].to_string()))
-            .unzip();
+    fn describe_failure(&self, nodes: Vec<NodeId>, cause: impl std::fmt::Display) -> HolderError {
+        let holders = self.volume.iter_nodes().zip(&self.peers);
+        let peers = holders.filter(|(node, _)| nodes.contains(node));
+        let names = Vec::from_iter(peers.map(|(_, peer)| peer.to_string()));
         HolderError {
             nodes,
             is_disk_full: false,
-            is_slow: false,
             cause: format!("{}: {cause}", names.join(", ")),
         }
     }

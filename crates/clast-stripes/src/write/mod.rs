@@ -7,19 +7,20 @@
 //! performs the others.
 //!
 //! Every failure has the same remedy: the volume is sealed at its committed length, the stripes
-//! beyond it are submitted to another volume, and a replacement is opened (`opener`).
+//! beyond it are submitted to another volume, and a replacement is opened (`opener`). `holders`
+//! decides when a slow holder counts as such a failure, and which nodes the replacement avoids.
 
 mod appender;
 mod body;
 mod committer;
 mod content;
 mod full_volumes;
+mod holders;
 mod index;
 mod md5;
 mod memory;
 mod opener;
 mod pool;
-mod probe;
 mod retention;
 mod selector;
 mod spool;

@@ -4,7 +4,7 @@
 //! volumes. The holders are probed first: a volume created on a node whose death the failure
 //! detector has not committed yet would be degraded from the start.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,28 +17,25 @@ use clast_planner::layout_fit::check_layout_fit;
 use clast_planner::placement::{PlacementError, has_one_site_per_group, place_spread_volume};
 use clast_planner::repair::RepairMode;
 use clast_planner::spread::UnitRowPreference;
-use clast_planner::{Node, NodeId, SiteId, Volume, VolumeClass, VolumeEpoch, VolumeId, WriteEpoch};
+use clast_planner::{Node, NodeId, Volume, VolumeClass, VolumeEpoch, VolumeId, WriteEpoch};
 use clast_rpc::FormatVersion;
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
-use clast_runtime::failure_times::FailureTimes;
 use clast_runtime::history::HistoryGuard;
 use clast_runtime::peers::PeerHealth;
 use clast_runtime::worker::TaskGroup;
+use futures::FutureExt;
+use futures::future::try_join;
 use parking_lot::Mutex;
 
 use super::WriteConfig;
 use super::appender::{Appender, HolderError};
 use super::full_volumes::FullVolumes;
-use super::probe::{find_silent_sites, probe_nodes};
+use super::holders::HolderPolicy;
 use super::volume_task::can_append_chunk;
 
-/// How long a node that failed a probe or an append is kept out of volumes.
-const SUSPICION_PERIOD: Duration = Duration::from_secs(15);
-const SUSPECT_PROBE_INTERVAL: Duration = Duration::from_millis(200);
-
-/// How long new volumes wait for a slow holder, after no volume could be opened without it.
-const SLOW_HOLDER_PERIOD: Duration = Duration::from_mins(5);
+/// How long a volume whose tail could not be checked is not reopened.
+const UNCHECKED_VOLUME_PERIOD: Duration = Duration::from_secs(15);
 
 /// A starting cluster is taken as complete when no node has come up for this long.
 const STARTUP_QUIET_PERIOD: Duration = Duration::from_secs(5);
@@ -73,7 +70,10 @@ pub(super) enum OpenError {
     #[error(transparent)]
     Metadata(#[from] MetadataError),
     #[error(transparent)]
-    Holder(#[from] HolderError),
+    Holder(HolderError),
+    /// Not an outage, because the next attempt can do without the holder.
+    #[error(transparent)]
+    AvoidableHolder(HolderError),
 }
 
 /// A volume to reopen or create.
@@ -116,17 +116,11 @@ pub struct Opener {
     cluster: Arc<ClusterHandle>,
     pub(super) volume_size: u64,
     repair_mode: RepairMode,
-    peer_health: PeerHealth,
+    pub(super) policy: HolderPolicy,
     certifier: Arc<Certifier>,
     pub(super) history: HistoryGuard,
     holder_check: Box<dyn HolderCheck>,
     tasks: TaskGroup,
-    /// The nodes that failed a probe or an append.
-    suspects: Arc<FailureTimes>,
-    /// The nodes that lagged behind the other holders of an append.
-    pub(super) slow_nodes: FailureTimes,
-    /// The slow nodes without which no volume could be opened.
-    required_nodes: FailureTimes,
     full_volumes: Mutex<FullVolumes>,
     /// When the check of each volume's tail last failed, for example because a shard is unavailable.
     unchecked_volumes: Mutex<HashMap<VolumeId, Instant>>,
@@ -147,17 +141,17 @@ impl Opener {
         tasks: TaskGroup,
     ) -> Self {
         Self {
+            policy: HolderPolicy {
+                cluster: Arc::clone(&cluster),
+                peer_health,
+            },
             cluster,
             volume_size: config.volume_size,
             repair_mode: config.repair_mode,
-            peer_health,
             certifier,
             history,
             holder_check,
             tasks,
-            suspects: Arc::default(),
-            slow_nodes: FailureTimes::default(),
-            required_nodes: FailureTimes::default(),
             full_volumes: Mutex::default(),
             unchecked_volumes: Mutex::default(),
             owned_volumes: Arc::default(),
@@ -165,16 +159,6 @@ impl Opener {
                 node_count: 0,
                 grown_at: Instant::now(),
             })),
-        }
-    }
-
-    /// Keeps `nodes` out of the next volumes, as long as there are enough other nodes.
-    pub(super) fn suspect_nodes(&self, nodes: &[NodeId]) {
-        for &node in nodes {
-            let failure_time = self.suspects.record_failure(node);
-            let (cluster, suspects) = (Arc::clone(&self.cluster), Arc::clone(&self.suspects));
-            self.tasks
-                .spawn(monitor_suspect(cluster, suspects, node, failure_time));
         }
     }
 
@@ -189,17 +173,7 @@ impl Opener {
     /// A staging volume is always new.
     pub(super) async fn open_volume(&self, request: &OpenRequest) -> Result<Appender, OpenError> {
         self.seal_orphaned_volumes(request.class);
-        let result = self.acquire_volume(request).await;
-        let volume = result.inspect_err(|error| {
-            // The next attempt probes the suspects again, so writes resume as soon as they can.
-            if !matches!(error, OpenError::Deferred) {
-                self.suspects.clear();
-                self.slow_nodes.remove_expired_failures(SUSPICION_PERIOD);
-                for node in self.slow_nodes.list_nodes() {
-                    self.required_nodes.record_failure(node);
-                }
-            }
-        })?;
+        let volume = self.acquire_volume(request).await?;
         let (id, write_epoch) = (volume.id, volume.current_write_epoch());
         // The local view may lack a rotation of the tag key, or a holder's new address. Only a later
         // registration seals the volume.
@@ -207,22 +181,14 @@ impl Opener {
         let tag_key = self.get_tag_key(&view, id)?;
         self.owned_volumes.lock().insert(id);
         *self.startup.lock() = None;
-        let cluster = Arc::clone(&self.cluster);
-        self.required_nodes
-            .remove_expired_failures(SLOW_HOLDER_PERIOD);
-        let result = Appender::open(
-            cluster,
-            self.peer_health.clone(),
-            view.topology(),
-            volume,
-            tag_key,
-            self.required_nodes.list_nodes(),
-        )
-        .await;
-        Ok(result.inspect_err(|error| {
-            self.suspect_nodes(&error.nodes);
+        let result = Appender::open(self.policy.clone(), view.topology(), volume, tag_key).await;
+        result.map_err(|error| {
             self.seal_volume(id, write_epoch);
-        })?)
+            match self.policy.can_avoid_holders(view.topology(), &error.nodes) {
+                true => OpenError::AvoidableHolder(error),
+                false => OpenError::Holder(error),
+            }
+        })
     }
 
     /// Returns the ID and tag key of `volume`.
@@ -270,41 +236,37 @@ impl Opener {
         let metadata = &self.cluster.metadata;
         self.history.confirm_history().await?;
         let templates = self.list_templates().await?;
-        (self.unchecked_volumes.lock()).retain(|_, time| time.elapsed() < SUSPICION_PERIOD);
-        // No suspicion expires within the loop, which could otherwise probe the same nodes forever.
-        self.suspects.remove_expired_failures(SUSPICION_PERIOD);
+        (self.unchecked_volumes.lock()).retain(|_, time| time.elapsed() < UNCHECKED_VOLUME_PERIOD);
         (self.full_volumes.lock()).remove_expired_refusals(Instant::now());
-        let mut silent_sites = BTreeSet::new();
+        // Each failed candidate adds a node, so the loop ends.
+        let mut absent_nodes = HashSet::new();
         loop {
             let view = self.cluster.get_view();
-            let mut candidate = self.choose_candidate(request, &view, &templates, &silent_sites);
-            if candidate.is_err() && !silent_sites.is_empty() {
-                candidate = self.choose_candidate(request, &view, &templates, &BTreeSet::new());
-            }
+            let excluded_nodes = self
+                .policy
+                .list_excluded_nodes(view.topology(), &absent_nodes);
             let Candidate {
                 existing,
                 layout,
-                mut holders,
-            } = candidate?;
+                holders,
+            } = self.choose_candidate(request, &view, &templates, &excluded_nodes)?;
             let reopened = existing.map(|(id, _)| id);
-            let (reports, check) = tokio::join!(
-                probe_nodes(&self.cluster, view.topology(), &holders),
-                self.holder_check.check_holders(&view, &holders, reopened)
-            );
-            if reports.len() < holders.len() {
-                let nodes = holders
-                    .iter()
-                    .filter_map(|&id| view.topology().get_node(id));
-                let answers = nodes.map(|node| (node.site, reports.contains_key(&node.id)));
-                silent_sites.extend(find_silent_sites(answers));
-                holders.retain(|holder| !reports.contains_key(holder));
-                self.suspect_nodes(&holders);
-                continue;
-            }
+            let probes = self.policy.probe_holders(view.topology(), &holders);
+            let check = self.holder_check.check_holders(&view, &holders, reopened);
+            let check = match try_join(probes, check.map(Ok)).await {
+                Ok(((), check)) => check,
+                Err(absent_holders) => {
+                    absent_nodes.extend(absent_holders);
+                    continue;
+                }
+            };
             match check {
                 Ok(silent_holders) if silent_holders.is_empty() => {}
                 Ok(silent_holders) => {
-                    self.suspect_nodes(&silent_holders);
+                    for holder in silent_holders {
+                        self.policy.record_failure(holder);
+                        absent_nodes.insert(holder);
+                    }
                     continue;
                 }
                 // Another gateway kept the tail first.
@@ -316,7 +278,7 @@ impl Opener {
             }
             let session = self.cluster.session;
             let Some((id, epoch)) = existing else {
-                if self.can_defer_creation(request, &view, layout) {
+                if self.can_defer_creation(request, &view, layout, &excluded_nodes) {
                     return Err(OpenError::Deferred);
                 }
                 let template = templates
@@ -368,24 +330,18 @@ impl Opener {
         self.cluster.metadata.set_template_matrix(matrix).await
     }
 
-    /// Returns whether a node may take new records, as of this call.
-    fn build_node_filter(&self) -> impl Fn(&Node) -> bool + use<> {
-        let suspects = self.suspects.list_nodes();
-        move |node| accepts_data(node) && !suspects.contains(&node.id)
-    }
-
     /// Chooses a volume with the first of `templates` that the nodes allow.
     fn choose_candidate(
         &self,
         request: &OpenRequest,
         view: &ClusterView,
         templates: &[Template],
-        excluded_sites: &BTreeSet<SiteId>,
+        excluded_nodes: &HashSet<NodeId>,
     ) -> Result<Candidate, OpenError> {
         let (last, preferred) = templates.split_last().expect("there is a template");
         for template in preferred {
             if check_layout_fit(template.layout, view.topology()).is_ok() {
-                match self.choose_volume(request, view, template, excluded_sites) {
+                match self.choose_volume(request, view, template, excluded_nodes) {
                     Err(OpenError::Placement(_)) => {}
                     result => return result,
                 }
@@ -394,7 +350,7 @@ impl Opener {
                 return Err(OpenError::Starting);
             }
         }
-        self.choose_volume(request, view, last, excluded_sites)
+        self.choose_volume(request, view, last, excluded_nodes)
     }
 
     fn choose_volume(
@@ -402,7 +358,7 @@ impl Opener {
         request: &OpenRequest,
         view: &ClusterView,
         &Template { layout, ref matrix }: &Template,
-        excluded_sites: &BTreeSet<SiteId>,
+        excluded_nodes: &HashSet<NodeId>,
     ) -> Result<Candidate, OpenError> {
         let (profile, topology) = (self.cluster.profile, view.topology());
         let open_volumes = request.open_volumes.iter().map(Arc::as_ref);
@@ -419,8 +375,7 @@ impl Opener {
             open_volumes,
             recent_volumes,
         );
-        let node_filter = self.build_node_filter();
-        let is_usable = |node: &Node| node_filter(node) && !excluded_sites.contains(&node.site);
+        let is_usable = build_node_filter(excluded_nodes);
         if request.class.is_archive()
             && let Some(volume) =
                 self.choose_sealed_volume(view, layout.kind(), is_usable, preference)
@@ -432,7 +387,7 @@ impl Opener {
             });
         }
         // A node that fails reads is the last choice in its site, but no reason to split a group.
-        let get_slot_count = |node| match self.peer_health.is_suspect(node) {
+        let get_slot_count = |node| match self.policy.peer_health.is_only_disk_stuck(node) {
             true => usize::MAX,
             false => view.count_node_volumes(node),
         };
@@ -482,14 +437,15 @@ impl Opener {
         request: &OpenRequest,
         view: &ClusterView,
         layout: LayoutKind,
+        excluded_nodes: &HashSet<NodeId>,
     ) -> bool {
         if request.is_urgent || !request.class.is_archive() {
             return false;
         }
-        let is_usable = self.build_node_filter();
+        let is_usable = build_node_filter(excluded_nodes);
         let awaited_volumes = self.iter_reusable_volumes(view, layout).filter(|volume| {
             volume.owner.is_none_or(|owner| {
-                owner == self.cluster.session && !has_usable_holders(view, volume, &is_usable)
+                owner == self.cluster.session && !has_usable_holders(view, volume, is_usable)
             })
         });
         let missing_count = request
@@ -537,30 +493,9 @@ impl Opener {
     }
 }
 
-/// Ends the suspicion of a node that is unreachable and then returns. In a rolling restart, the recent
-/// suspects would otherwise rule out every sealed volume. A node that always answers stays suspect.
-async fn monitor_suspect(
-    cluster: Arc<ClusterHandle>,
-    suspects: Arc<FailureTimes>,
-    node: NodeId,
-    failure_time: tokio::time::Instant,
-) {
-    let mut was_unreachable = false;
-    while failure_time.elapsed() < SUSPICION_PERIOD {
-        let view = cluster.get_view();
-        let is_reachable = !probe_nodes(&cluster, view.topology(), &[node])
-            .await
-            .is_empty();
-        if suspects.find_failure(node, SUSPICION_PERIOD) != Some(failure_time) {
-            return;
-        }
-        if is_reachable && was_unreachable {
-            suspects.remove_failure(node);
-            return;
-        }
-        was_unreachable = !is_reachable;
-        tokio::time::sleep(SUSPECT_PROBE_INTERVAL).await;
-    }
+/// Returns whether a node may take new records.
+fn build_node_filter(excluded_nodes: &HashSet<NodeId>) -> impl Fn(&Node) -> bool + Copy {
+    |node| accepts_data(node) && !excluded_nodes.contains(&node.id)
 }
 
 fn has_usable_holders(

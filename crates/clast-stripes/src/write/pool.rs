@@ -144,7 +144,7 @@ impl PoolState {
         self.is_deferred = false;
         self.open_error = Some(error.to_string());
         self.failing_since = match error {
-            OpenError::Starting => None,
+            OpenError::Starting | OpenError::AvoidableHolder(_) => None,
             _ => self.failing_since.or(Some(Instant::now())),
         };
         let was_unavailable = self.is_unavailable;
@@ -261,7 +261,20 @@ impl VolumePool {
         }
     }
 
+    /// Gives no more stripes to the volumes that faster ones can replace. They commit what they have.
+    fn retire_slow_volumes(&self) {
+        let (view, policy) = (self.cluster.get_view(), &self.opener.policy);
+        self.state.lock().volumes.retain(|handle| {
+            let is_slow = policy.should_replace_volume(view.topology(), &handle.volume);
+            if is_slow {
+                tracing::info!(volume = %handle.volume.id, "replacing a volume with a slow holder");
+            }
+            !is_slow
+        });
+    }
+
     fn update_demand(&self) -> bool {
+        self.retire_slow_volumes();
         match self.class {
             VolumeClass::Archive => {
                 let view = self.cluster.get_view();
@@ -338,10 +351,6 @@ impl VolumePool {
 
     fn handle_volume_error(&self, volume: VolumeId, error: &VolumeError) {
         if let VolumeError::Holder(error) = error {
-            self.opener.suspect_nodes(&error.nodes);
-            for &node in error.nodes.iter().filter(|_| error.is_slow) {
-                self.opener.slow_nodes.record_failure(node);
-            }
             if error.is_disk_full {
                 self.opener.record_full_disk(volume, error.nodes[0]);
             }

@@ -121,6 +121,7 @@ impl DiskQueue {
         let build_report = |arrival_time: Instant| IoReport {
             queue_delay: (end_time - arrival_time).saturating_sub(service_time),
             service_time,
+            disk: None,
         };
         if let Some(class) = queue {
             let arrival_times = merged.iter().map(|request| request.arrival_time);

@@ -1,0 +1,52 @@
+# One health table, and writes around slow holders
+
+## Problem
+
+A slow node did more harm than a dead one. With five of 60 nodes at 2 Mbit/s, or a site that lost 40% of its packets, 5 to 24% of the uploads got a 503, although
+enough healthy nodes remained. On 222 shared machines 64% failed, and hedges doubled the disk reads of a healthy cluster.
+
+| Cause | Evidence |
+|---|---|
+| A holder that was silent for 0.3 s closed its volume, whether or not another volume would be better | Every log line of the failed runs |
+| A failed opening cleared all suspects, so the next attempt chose them again, and 2 s of such attempts were an outage | The 503s said "no response in 400 ms" |
+| Reads, writes and status each kept their own lists, and only two nodes could be suspect for slow reads | One read in seven took 0.8 s for the whole minute, while status named all five nodes |
+| The budget of hedges was 62 runs a second for each gateway, whatever its traffic | On 222 machines the hedges equalled it |
+
+## Design
+
+[docs/health.md](../docs/health.md) has the rules. The alternatives below were rejected by calculation, unless they have a number.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What is slow | The lag beyond the node's own shortest round trip and twice a typical node | An absolute delay and rate. A gateway with a full uplink would find exactly its holders slow, and a distant site would lose its groups |
+| Reference of an append | The median holder of the same append | A moving mean, for the same reason |
+| Reference of a probe | The median of the nodes' last probes | A moving mean, which was built first. Late nodes are probed ten times as often, so a lossy site raised the mean and hid itself in the unit test |
+| Estimator | The median of five samples that do not overlap, for short and long messages apart | A mean, which one pause dominates. A link of 2 Mbit/s answers probes at once, so one window would not do |
+| Packet loss | A site's median of its nodes' peak lags | A node's median, which 40% loss does not move |
+| End of a slow state | A timer that doubles with each repeat | Probes with a payload, which would keep a slow link full. Trial reads of a whole run did that in the first version, and now end once the link is known to be slow |
+| When a stripe moves | When the lag exceeds twice the recent tail of appends, and a placement with half that lag exists | A list of holders that are known to be needed, which took a failed opening to learn |
+| Which nodes to avoid | The slowest first, each if a placement remains | All or none, which makes one needed node bring back all |
+| The disk of a slot | Learned from responses, in a bounded cache | The volume table, which is right in the end but needs a new command. Until then the first read of a file on a slow disk still goes there |
+| A gateway without traffic | At least 8 hedged runs a second | A pure share, under which a lone read of a hung disk would fail once the burst is spent |
+
+Moves to slow nodes sealed the new volumes and put slow holders back into them, so they now avoid those nodes.
+
+The failure detector keeps its own probes, because its verdicts are committed and its timeouts are part of the promises. So do `ok-to-stop`, the acknowledgement of a write
+and other callers that need a fresh report rather than a judgement.
+
+## Measurements
+
+An independent tester (a model) wrote the scenario: 60 nodes and 6 gateways in network namespaces, with uploads of 10 kB and 8 MiB and reads of 4 MiB for 60 s after the fault.
+Each row is one run on a shared 32-core machine. The old program was a release build on a quiet machine. The new one was an unoptimized build at a load average of over 100, which
+explains most of its median.
+
+| Fault | Program | Failed uploads | Slowest upload | Volumes | Read p99 | Reads over 0.5 s |
+|---|---|---|---|---|---|---|
+| Five nodes or a site killed | 3f7d973d | 0 | 0.3 s | 18 | 79 ms | 0 |
+| Five nodes at 2 Mbit/s | 3f7d973d | 23 of 509 | 32 s | 31 | 845 ms | 334 |
+| | New | 0 of 556 | 7 s | 27 | 301 ms | 24 |
+| A site loses 40% | 3f7d973d | 33 of 138 | 50 s | 94 | 848 ms | 90 |
+| | New, while reads still used a slow site | 0 of 470 | 24 s | 28 | 976 ms | 121 |
+| | New | 0 of 424 | 28 s | 28 | 550 ms | 34 |
+
+The slow requests are nearly all in the first 10 s, before the table has its samples.
