@@ -277,6 +277,9 @@ impl<'a, H: Holders> Attempt<'a, H> {
             let event = self.sums.send_request(request);
             self.events.push(event.map(Event::Sum).boxed());
         }
+        if trigger == Trigger::Start {
+            self.budget.record_direct_runs(plan.direct_slots.len());
+        }
         for (slot, chunks) in runs {
             self.send_request(slot, chunks, self.get_cause(trigger, &plan, slot));
         }

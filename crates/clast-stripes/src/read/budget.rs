@@ -8,34 +8,63 @@ use tokio::time::{Instant, timeout};
 
 /// A read that waits this long for recovery memory is refused.
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(1);
-/// Hedges around holders whose outage is unconfirmed may request one run in this time.
-const HEDGED_RUN_INTERVAL: Duration = Duration::from_millis(16);
-/// Unused hedges accumulate for this long.
-const HEDGE_BURST_DURATION: Duration = Duration::from_secs(8);
+/// Hedges around holders whose outage is unconfirmed may request this many runs per direct one.
+const HEDGE_SHARE: f64 = 0.25;
+/// Or this many per second, if that is more, so that a gateway without other reads can hedge too.
+const MIN_HEDGE_RATE: f64 = 8.0;
+/// Unused hedges accumulate up to this many runs.
+const MAX_HEDGE_BURST: f64 = 500.0;
+
+/// A token bucket of runs.
+struct HedgeBudget {
+    run_count: f64,
+    refill_time: Instant,
+}
+
+impl HedgeBudget {
+    fn compute_balance(&self, direct_run_count: usize, now: Instant) -> f64 {
+        let min_count = MIN_HEDGE_RATE * (now - self.refill_time).as_secs_f64();
+        let new_count = (HEDGE_SHARE * direct_run_count as f64).max(min_count);
+        (self.run_count + new_count).min(MAX_HEDGE_BURST)
+    }
+
+    fn refill(&mut self, direct_run_count: usize, now: Instant) {
+        (self.run_count, self.refill_time) = (self.compute_balance(direct_run_count, now), now);
+    }
+
+    fn try_spend(&mut self, run_count: usize, now: Instant) -> bool {
+        let is_covered = self.compute_balance(0, now) >= run_count as f64;
+        if is_covered {
+            self.refill(0, now);
+            self.run_count -= run_count as f64;
+        }
+        is_covered
+    }
+}
 
 pub(super) struct RecoveryBudget {
     /// Bytes for records beyond the one per symbol that admission accounts for.
     memory: ByteLimit,
-    /// The time at which the token bucket of hedges was, or would have been, empty.
-    hedge_time: Mutex<Instant>,
+    hedges: Mutex<HedgeBudget>,
 }
 
 impl RecoveryBudget {
     pub fn new(memory_limit: usize) -> Self {
         Self {
             memory: ByteLimit::new(memory_limit),
-            hedge_time: Mutex::new(Instant::now() - HEDGE_BURST_DURATION),
+            hedges: Mutex::new(HedgeBudget {
+                run_count: MAX_HEDGE_BURST,
+                refill_time: Instant::now(),
+            }),
         }
     }
 
+    pub fn record_direct_runs(&self, run_count: usize) {
+        self.hedges.lock().refill(run_count, Instant::now());
+    }
+
     pub fn try_spend_hedges(&self, run_count: usize) -> bool {
-        let (mut hedge_time, now) = (self.hedge_time.lock(), Instant::now());
-        let time =
-            (*hedge_time).max(now - HEDGE_BURST_DURATION) + HEDGED_RUN_INTERVAL * run_count as u32;
-        if time <= now {
-            *hedge_time = time;
-        }
-        time <= now
+        self.hedges.lock().try_spend(run_count, Instant::now())
     }
 }
 
@@ -67,5 +96,38 @@ impl<'a> MemoryReservation<'a> {
         self.reservation = ByteReservation::default();
         let result = timeout(MEMORY_TIMEOUT, self.limit.reserve_bytes(byte_count)).await;
         result.map(|granted| self.reservation = granted).is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the runs per second that hedges of 7 runs get, beside reads of 4 direct runs.
+    fn measure_hedge_rate(reads_per_second: u32) -> f64 {
+        let (start_time, mut hedged_run_count) = (Instant::now(), 0);
+        let mut budget = HedgeBudget {
+            run_count: 0.0,
+            refill_time: start_time,
+        };
+        for millisecond in 0..100_000 {
+            let now = start_time + Duration::from_millis(millisecond.into());
+            if millisecond * reads_per_second % 1000 < reads_per_second {
+                budget.refill(4, now);
+            }
+            hedged_run_count += 7 * u32::from(budget.try_spend(7, now));
+        }
+        f64::from(hedged_run_count) / 100.0
+    }
+
+    #[test]
+    fn hedges_get_a_quarter_of_the_direct_runs_or_a_minimum_rate() {
+        for (reads_per_second, expected_rate) in [(0, 8.0), (2, 8.0), (25, 25.0), (500, 500.0)] {
+            let rate = measure_hedge_rate(reads_per_second);
+            assert!(
+                (rate - expected_rate).abs() < 0.5,
+                "{reads_per_second} reads/s: {rate}"
+            );
+        }
     }
 }
