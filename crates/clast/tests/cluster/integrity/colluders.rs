@@ -277,7 +277,8 @@ async fn persistent_liars_are_quarantined_and_quarantine_loses_no_data() {
         (Behavior::ForgeReads, FindingKind::FalseRead),
         (Behavior::DiscardDeliveries, FindingKind::BadEdge),
     ] {
-        let liar = &fixture.list_volumes().await[0].slots[0];
+        // Slot 1 has a unit row in every layout, so reads reach its holder.
+        let liar = &fixture.list_volumes().await[0].slots[1];
         cluster.set_fault(&liar.node, "forgery", (behavior, Forgery::FlipPayloadBit));
         fixture.lose_slots(&[liar]).await;
         wait_until("the liar is quarantined", async || {

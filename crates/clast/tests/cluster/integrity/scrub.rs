@@ -112,15 +112,15 @@ async fn measure_revealed_rank(fixture: &Fixture, indices: Range<usize>) -> usiz
     max_rank
 }
 
-/// One test covers both properties, because a cluster of 60 nodes is expensive to start.
+/// One test covers both properties, because a cluster of 62 nodes is expensive to start.
 #[tokio::test]
 async fn default_code_reveals_no_chunk_in_repair_and_survives_rot_in_twenty_slots() {
-    let fixture = Fixture::start_wide("60", "64MiB", 8).await;
+    let fixture = Fixture::start_wide("62", "64MiB", 8).await;
     verify_scattered_bit_rot(&fixture).await;
     for node in fixture.list_nodes() {
         fixture.cluster.set_fault(&node, "log_rows", true);
     }
-    // One loss; then a whole group and two slots of another.
+    // One loss; then a whole group and part of another.
     for indices in [7..8, 0..10] {
         let max_rank = measure_revealed_rank(&fixture, indices).await;
         assert!((2..fixture.profile.symbol_count()).contains(&max_rank));
