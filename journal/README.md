@@ -81,6 +81,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Agreement with libmseed](libmseed-agreement.md)
 - [Which buckets the FDSN services serve](served-buckets.md)
 - [Withdrawal, supersession and past answers](corrections.md)
+- [Queries wait for pending changes](late-publication-backdates-change.md)
 
 ## Failure detection, repair and membership
 

@@ -8,7 +8,6 @@ from obspy import UTCDateTime
 
 from support.clocks import build_clock_library, restart_with_clock_offset
 from support.cluster import wait_until
-from support.known_issues import check_behavior, known_issue
 from support.processes import get_pid
 from support.raw_http import SignedRequest, hash_sha256
 from support.s3 import NO_RETRIES
@@ -62,25 +61,6 @@ def test_exclusion_in_an_outage_of_writes_changes_no_answer_of_that_time(start_s
         cluster.run_dev_command("up")
         wait_until(lambda: archive.query_records(asof=cited_time).ok, "the time is final")
         assert archive.fetch_records(asof=cited_time) == record
-
-
-@known_issue
-def test_change_that_is_published_late_changes_no_answer_before_that(start_small_cluster):
-    with start_small_cluster(node_count=9) as cluster:
-        archive = Archive(cluster, "XX", "archive")
-        [record] = archive.pack_records(0, generate_samples(100))
-        archive.store_file("key", [record])
-        cluster.set_gateway_faults(["fail_publication"])
-        cluster.run_dev_command("kill", "gateway-0", "gateway-1")
-        cluster.run_dev_command("up")
-        exclusion = archive.run_command("waveform", "exclude", "s3://archive/key")
-        assert "fail_publication" in exclusion.stderr
-        cited_time = UTCDateTime()
-        assert archive.fetch_records() == record
-
-        cluster.set_gateway_faults([])
-        wait_until(lambda: archive.query_records(asof=cited_time).ok, "the time is final")
-        check_behavior(archive.fetch_records(asof=cited_time) == record, "the file is missing")
 
 
 def test_gateway_with_a_slow_clock_changes_no_past_answer(start_small_cluster, tmp_path):

@@ -27,6 +27,7 @@ pub use catalog::chunk_ref::ChunkRef;
 pub use catalog::corrections::{
     CorrectedKey, Correction, CorrectionAction, Exclusion, WithdrawalState,
 };
+pub use catalog::dated_changes::DatedChange;
 pub use catalog::position::ShardPosition;
 pub use catalog::publication::{CompletedParts, KeyState, KeyVersion, Reservation, StoredCopy};
 pub use catalog::recovery::{OPEN_SHARD_EPOCH, RestoreOutcome};

@@ -19,7 +19,7 @@ use clast_stripes::write::{Content, StoredIndex};
 use crate::convergence::StripeCopies;
 use crate::indexer::Indexer;
 use crate::proposal::{
-    MAX_ATTEMPT_COUNT, Proposal, compute_retry_time, describe_exhausted_attempts,
+    MAX_ATTEMPT_COUNT, Proposal, compute_retry_time, describe_exhausted_attempts, reserve_promptly,
     wait_until_effective,
 };
 use crate::redundancy::Evidence;
@@ -158,7 +158,7 @@ impl Objects {
             proposal.manifest.recovery_epoch = recovery_epoch.load(Ordering::Relaxed);
             let insert = self.build_insert(proposal);
             let (owned_chunks, write_id) = (insert.owned_chunks.clone(), insert.manifest.write_id);
-            let result = metadata.reserve_key(insert, completed.cloned()).await;
+            let result = self.send_reservation(insert, completed).await;
             // Each of these answers is final, so no duplicate of the command can succeed either.
             let is_refused = match &result {
                 Ok(Reservation::Decided(state)) => state.manifest.write_id != write_id,
@@ -184,6 +184,25 @@ impl Objects {
             proposal.owned_chunks.extend(relocation.await?);
         }
         Err(describe_exhausted_attempts())
+    }
+
+    /// Proposes `insert`. If it has rows and the answer is late, it does so again with the present time.
+    async fn send_reservation(
+        &self,
+        mut insert: ManifestInsert,
+        completed: Option<&CompletedParts>,
+    ) -> Result<Reservation, MetadataError> {
+        let (metadata, name) = (&self.cluster.metadata, insert.manifest.get_name());
+        if !insert.secondary_rows.is_empty() {
+            let reservation = metadata.reserve_key(insert.clone(), completed.cloned());
+            if let Some(answer) = reserve_promptly(metadata, &name, reservation).await? {
+                return Ok(answer);
+            }
+            // Both commands have the same write ID and chunks, and any refusal of this one holds for both.
+            insert.manifest.created_at = insert.manifest.created_at.max(Timestamp::now());
+            mac::sign_manifest(&self.cluster.keys.manifest_mac, &mut insert.manifest);
+        }
+        metadata.reserve_key(insert, completed.cloned()).await
     }
 
     /// Answers `proposal`, whose key an earlier write has won. Until then the proposal keeps its

@@ -19,7 +19,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::proposal::{
-    MAX_ATTEMPT_COUNT, compute_retry_time, describe_exhausted_attempts, wait_until_effective,
+    MAX_ATTEMPT_COUNT, compute_retry_time, describe_exhausted_attempts, reserve_promptly,
+    wait_until_effective,
 };
 use crate::{ObjectError, Objects};
 
@@ -120,7 +121,13 @@ impl Objects {
         self.cluster.get_view().is_withdrawn(bucket, key)
     }
 
-    /// Applies `action` to the published key `name`, and returns once a copy in a volume records it.
+    /// Returns whether the key `name` is reserved or published.
+    pub async fn is_reserved(&self, name: &FileName) -> Result<bool, ObjectError> {
+        let state = self.cluster.metadata.get_key_state(name.clone()).await?;
+        Ok(state.is_some())
+    }
+
+    /// Publishes the key `name`, applies `action` to it, and returns once a copy in a volume records it.
     pub async fn correct_object(
         &self,
         name: &FileName,
@@ -132,7 +139,7 @@ impl Objects {
         for _ in 0..MAX_ATTEMPT_COUNT {
             state = self.publish_state(state).await?;
             if action.get_exclusion().is_some() {
-                // A reservation that outlasts an outage would take effect for `asof` at its start.
+                // A reservation that outlasts an outage would have the queries of this file refused until its end.
                 (self.writer.wait_for_volume().await).map_err(ObjectError::from)?;
             }
             let is_reserved;
@@ -155,25 +162,36 @@ impl Objects {
         access_key: &str,
         mut time: Timestamp,
     ) -> Result<(KeyState, bool), CorrectionError> {
-        let name = state.manifest.get_name();
+        let (metadata, name) = (&self.cluster.metadata, state.manifest.get_name());
+        // An attempt whose answer was late, and which may still take effect.
+        let mut late_exclusion = None;
         for attempt_index in 0..MAX_ATTEMPT_COUNT {
             let exclusion = self.build_exclusion(&state, action, access_key, time)?;
-            match self.reserve_exclusion(state.clone(), &exclusion).await {
+            let reservation = self.reserve_exclusion(state.clone(), &exclusion);
+            let result = match (&late_exclusion, action.get_exclusion()) {
+                (None, Some(_)) => reserve_promptly(metadata, &name, reservation).await,
+                _ => reservation.await.map(Some),
+            };
+            let state = match result {
                 Err(MetadataError::Rejected(Rejection::FinalTime(final_time))) => {
                     time = compute_retry_time(final_time, attempt_index);
+                    continue;
                 }
-                result => {
-                    let state =
-                        self.authenticate_state(&name, result.map_err(ObjectError::from)?)?;
-                    let is_reserved = state.exclusion == exclusion;
-                    if is_reserved {
-                        log_correction(&name, action, access_key);
-                        let latest = exclusion.history.last();
-                        wait_until_effective(latest.map_or(time, |latest| latest.time)).await;
-                    }
-                    return Ok((state, is_reserved));
+                Err(error) => return Err(ObjectError::from(error).into()),
+                Ok(None) => {
+                    (late_exclusion, time) = (Some(exclusion), time.max(Timestamp::now()));
+                    continue;
                 }
+                Ok(Some(state)) => self.authenticate_state(&name, state)?,
+            };
+            let is_reserved =
+                state.exclusion == exclusion || late_exclusion.as_ref() == Some(&state.exclusion);
+            if is_reserved {
+                log_correction(&name, action, access_key);
+                let latest = state.exclusion.history.last();
+                wait_until_effective(latest.map_or(time, |latest| latest.time)).await;
             }
+            return Ok((state, is_reserved));
         }
         Err(describe_exhausted_attempts().into())
     }
@@ -338,8 +356,7 @@ impl Objects {
 
     /// Returns whether the index of `manifest` has anything for a time query to find.
     async fn has_rows(&self, manifest: &Manifest) -> Result<bool, ObjectError> {
-        let directory = self.indexer.read_directory(manifest).await?;
-        Ok(!self.indexer.derive_rows(directory).await?.is_empty())
+        Ok(!self.read_rows(manifest).await?.is_empty())
     }
 
     /// Publishes `state`, and gives its key a later version. Returns false if the key has been

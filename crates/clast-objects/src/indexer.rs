@@ -42,6 +42,20 @@ impl Objects {
         self.publish_state(self.load_state(name).await?).await
     }
 
+    /// Returns the catalog rows of the key `name`, which may be pending.
+    pub async fn load_rows(&self, name: &FileName) -> Result<Vec<SecondaryRow>, ObjectError> {
+        self.read_rows(&self.load_state(name).await?.manifest).await
+    }
+
+    /// Returns the catalog rows of the stored index of `manifest`.
+    pub(crate) async fn read_rows(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<Vec<SecondaryRow>, ObjectError> {
+        let directory = self.indexer.read_directory(manifest).await?;
+        self.indexer.derive_rows(directory).await
+    }
+
     /// Stores `index`, and publishes a revision of `state` that has it.
     pub async fn replace_index(
         &self,

@@ -65,14 +65,16 @@ impl FormatVersion {
     pub const V18: Self = Self(18);
     /// Volume entries have the field `finalization`.
     pub const FINALIZED_VOLUMES: Self = Self(19);
+    /// A shard lists the pending changes that time queries wait for.
+    pub const DATED_CHANGES: Self = Self(20);
     /// Volumes with the grid layout, and the setting `layout`.
-    pub const GRID_LAYOUT: Self = Self(20);
+    pub const GRID_LAYOUT: Self = Self(21);
 
     /// The highest version of the previous release. A peer that does not support it is refused.
     pub const PREVIOUS_RELEASE: Self = Self::V2;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::FINALIZED_VOLUMES;
+    pub const LATEST: Self = Self::DATED_CHANGES;
 }
 
 impl fmt::Display for FormatVersion {

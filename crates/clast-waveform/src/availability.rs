@@ -14,7 +14,7 @@ use crate::{Search, WaveformError, Waveforms};
 /// The estimated memory of a span, with its row and text in the answer.
 const SPAN_BYTES: usize = 384;
 /// The seconds around the windows in which every channel's spans are loaded. They suffice down to 0.1 Hz.
-const INITIAL_MARGIN: f64 = 15.0;
+pub(crate) const INITIAL_MARGIN: f64 = 15.0;
 const MARGIN_REDUCTION_FACTOR: f64 = 100.0;
 /// Bounds the search among the spans that start or end at nearly the same time.
 const MAX_NEIGHBOR_COUNT: usize = 64;

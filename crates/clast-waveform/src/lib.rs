@@ -32,12 +32,14 @@ mod indexer;
 pub mod ingest;
 pub mod marks;
 mod merge;
+mod pending;
 mod plan;
 mod planned_file;
 mod read_queue;
 mod records;
 mod reindex;
 mod report;
+mod row_dependence;
 mod search;
 mod sections;
 
@@ -79,6 +81,7 @@ pub struct Waveforms {
     read_ahead_permits: Arc<Semaphore>,
     /// Lets concurrent queries share the commands that make their times final.
     finalization_lock: Mutex<()>,
+    pending_changes: pending::PendingChanges,
 }
 
 impl Waveforms {
@@ -96,6 +99,7 @@ impl Waveforms {
             read_queue: read_queue::create_read_queue(),
             read_ahead_permits: Arc::new(Semaphore::new(records::SHARED_BATCH_COUNT)),
             finalization_lock: Mutex::default(),
+            pending_changes: pending::PendingChanges::default(),
             cluster,
             reader,
             objects,

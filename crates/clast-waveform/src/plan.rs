@@ -15,7 +15,7 @@ use crate::{QueryPermit, Search, WaveformError, Waveforms};
 pub(crate) const MAX_SELECTED_BYTES: u64 = 10 << 30;
 const MAX_BLOCK_COUNT: u64 = 1_000_000;
 /// Consecutive samples of a continuous segment are at most this many periods apart.
-const MAX_SAMPLE_DISTANCE: f64 = 1.5;
+pub(crate) const MAX_SAMPLE_DISTANCE: f64 = 1.5;
 /// Bounds the search around a window, whatever rate a record claims.
 pub(crate) const MAX_MARGIN_SECONDS: f64 = MAX_SAMPLE_DISTANCE * 86_400.0;
 

@@ -316,11 +316,10 @@ impl Waveforms {
             interval: selector.compute_row_interval(margin),
             as_of: search.as_of,
         }));
-        if let Some(time) = search.as_of {
+        if search.as_of.is_some() {
             self.cluster
                 .metadata
                 .require_format(FormatVersion::CORRECTIONS)?;
-            self.check_finality(&search.buckets, time).boxed().await?;
         }
         let mut channels = BTreeMap::<_, ChannelMatch>::new();
         // Without type erasure, the `Send` check of a request exceeds the compiler's recursion limit.

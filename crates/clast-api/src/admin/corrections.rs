@@ -1,6 +1,6 @@
 //! Exclusion, supersession and withdrawal of objects.
 
-use clast_metadata::{CorrectionAction, Permission};
+use clast_metadata::{CorrectionAction, FileName, Permission};
 use clast_objects::{CorrectionError, SupersessionCommand, WithdrawalCommand};
 use clast_waveform::ExclusionCommand;
 use s3s::{HttpResponse, S3Result, s3_error};
@@ -30,9 +30,12 @@ async fn authorize_writer(request: &AdminRequest<'_>, bucket: &str) -> S3Result<
 pub(super) async fn set_exclusion(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
     let command: ExclusionCommand = request.parse_command()?;
     let access_key = authorize_writer(request, &command.bucket).await?;
-    let name = require_any_manifest(request.gateway, &command.bucket, &command.key)
-        .await?
-        .get_name();
+    let name = FileName::new(&command.bucket, &command.key);
+    // An unreadable upload stays pending, and its exclusion ends the refusal of the queries that it concerns.
+    let objects = request.gateway.objects();
+    if !(command.excluded && objects.is_reserved(&name).await.map_s3_error()?) {
+        require_any_manifest(request.gateway, &name.bucket, &name.key).await?;
+    }
     let action = match command.excluded {
         true => CorrectionAction::Exclude,
         false => CorrectionAction::Include,

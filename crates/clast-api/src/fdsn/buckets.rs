@@ -45,10 +45,13 @@ pub(super) async fn run_in_buckets<T, F: Future<Output = Result<T, FdsnError>>>(
     };
     let run_selection = |selection: &Selection| {
         let unmarked_search = build_search(&selection.unmarked_names);
-        let query = Box::pin(run_query(build_search(&selection.names)));
+        let (search, run_query) = (build_search(&selection.names), &run_query);
         Box::pin(async move {
-            check_unmarked_buckets(gateway, &unmarked_search, includes_neighbors).await?;
-            query.await
+            let waveforms = gateway.waveforms();
+            let check = || check_unmarked_buckets(gateway, &unmarked_search, includes_neighbors);
+            (waveforms.run_after_pending_changes(&unmarked_search, check)).await?;
+            let query = || Box::pin(run_query(search.clone()));
+            waveforms.run_after_pending_changes(&search, query).await
         })
     };
     let confirmation = pin!(select_current_buckets(

@@ -7,6 +7,7 @@ pub(crate) mod chunk_ref;
 pub(crate) mod confirmations;
 pub(crate) mod copy_index;
 pub(crate) mod corrections;
+pub(crate) mod dated_changes;
 pub(crate) mod digest_claims;
 pub(crate) mod fenced_ranges;
 pub(crate) mod listing;
@@ -32,6 +33,7 @@ use backfill::{AdvanceBackfill, CountKeys, GetBackfillPage, GetBackfillState, Re
 use confirmations::ConfirmKey;
 use copy_index::ListVolumeCopies;
 use corrections::ListCorrectedKeys;
+use dated_changes::ListDatedChanges;
 use digest_claims::ClaimDigest;
 use fenced_ranges::FenceRanges;
 use listing::{ListObjects, ListUploads};
@@ -99,6 +101,7 @@ crate::request::define_machine! {
         GetKeyState,
         GetPosition,
         ListPendingKeys,
+        ListDatedChanges,
         ListUnindexedKeys,
         GetBackfillPage,
         GetBackfillState,

@@ -1,4 +1,4 @@
-//! Makes past times final, and compares the local clock with those of the leaders.
+//! Makes past times final, lists the changes that are pending at them, and compares the local clock with those of the leaders.
 
 use std::time::Duration;
 
@@ -8,8 +8,9 @@ use futures::future::try_join_all;
 
 use super::{MetadataClient, Result, Transport};
 use crate::catalog::corrections::RECENT_SUPERSESSION_AGE;
+use crate::catalog::dated_changes::ListDatedChanges;
 use crate::final_time::{GetGroupTimes, GroupTimes, RaiseFinalTime};
-use crate::{FileName, MetadataError};
+use crate::{DatedChange, FileName, MAX_PAGE_LENGTH, MetadataError};
 
 const MAX_CLOCK_SKEW: Duration = RECENT_SUPERSESSION_AGE.checked_div(2).unwrap();
 /// How far a final time may be ahead of a leader's clock.
@@ -45,6 +46,28 @@ impl<T: Transport> MetadataClient<T> {
         try_join_all(groups.into_iter().map(raise_time))
             .await
             .map(drop)
+    }
+
+    /// Returns the pending changes of all shards that alter what searches find. Before
+    /// [`FormatVersion::DATED_CHANGES`], every pending key counts as one, from the beginning of time.
+    pub async fn list_dated_changes(&self) -> Result<Vec<DatedChange>> {
+        let list_changes = |shard| async move {
+            if self.transport.get_active_format() >= FormatVersion::DATED_CHANGES {
+                return self.query_shard(shard, ListDatedChanges {}).await;
+            }
+            let names = self.list_pending_keys(shard).await?;
+            if names.len() >= MAX_PAGE_LENGTH {
+                let message = "too many writes are pending to tell whether asof is final";
+                return Err(MetadataError::Unavailable(message.to_owned()));
+            }
+            Ok(Vec::from_iter(names.into_iter().map(|name| DatedChange {
+                name,
+                time: Timestamp(0),
+                rows: None,
+            })))
+        };
+        let shards = 0..self.transport.get_catalog_shard_count();
+        Ok(try_join_all(shards.map(list_changes)).await?.concat())
     }
 
     /// Returns the times of each shard, and of `cluster` as `None`, if their format has final times.

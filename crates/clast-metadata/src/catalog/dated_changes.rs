@@ -1,0 +1,73 @@
+//! The pending changes that alter what searches find.
+//!
+//! Such a change counts for a search of a past time from the time that it had at its reservation. A search of
+//! the present must therefore not miss it after that time, although it is invisible until it is published.
+
+use clast_planner::Timestamp;
+use clast_raft::ReadView;
+use clast_rpc::Identity;
+use serde::{Deserialize, Serialize};
+
+use super::pending::list_pending_names;
+use super::publication::PendingChange;
+use super::schema::{MANIFESTS, PENDING_CHANGES};
+use super::secondary::get_exclusion;
+use crate::error::Outcome;
+use crate::request::Query;
+use crate::{FileName, MAX_PAGE_LENGTH, SecondaryRow};
+
+/// The most rows in one response.
+const MAX_ROW_COUNT: usize = MAX_PAGE_LENGTH;
+
+/// A pending upload with secondary rows, or a pending correction that hides or shows the rows of its key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatedChange {
+    /// The bucket and key.
+    pub name: FileName,
+    /// The time from which it counts.
+    pub time: Timestamp,
+    /// The rows of an upload, if the response has room for them. Only its index lists those of a corrected key.
+    pub rows: Option<Vec<SecondaryRow>>,
+}
+
+/// Returns `None` for a revision, a withdrawal and any other `change` that has no effect from a time on.
+fn describe_change(view: &ReadView, change: PendingChange) -> Outcome<Option<DatedChange>> {
+    let name = change.manifest.get_name();
+    if !MANIFESTS.contains(view, &name)? {
+        return Ok((!change.secondary_rows.is_empty()).then_some(DatedChange {
+            name,
+            time: change.manifest.created_at,
+            rows: Some(change.secondary_rows),
+        }));
+    }
+    let published = get_exclusion(view, &name.bucket, &name.key)?;
+    let is_effective =
+        published.is_excluded != change.exclusion.is_excluded && !published.is_withdrawn();
+    Ok(is_effective.then(|| DatedChange {
+        name,
+        time: (change.exclusion.history.last()).map_or(Timestamp(0), |correction| correction.time),
+        rows: None,
+    }))
+}
+
+/// Only the programs of [`clast_rpc::FormatVersion::DATED_CHANGES`] know this query.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListDatedChanges {}
+
+impl Query for ListDatedChanges {
+    type Response = Vec<DatedChange>;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Vec<DatedChange>> {
+        let (mut changes, mut row_count) = (Vec::new(), 0);
+        for name in list_pending_names(view, usize::MAX)? {
+            if let Some(pending) = PENDING_CHANGES.get(view, &name)?
+                && let Some(mut change) = describe_change(view, pending)?
+            {
+                (change.rows).take_if(|rows| row_count + rows.len() > MAX_ROW_COUNT);
+                row_count += change.rows.as_ref().map_or(0, Vec::len);
+                changes.push(change);
+            }
+        }
+        Ok(changes)
+    }
+}
