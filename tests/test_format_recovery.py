@@ -1,4 +1,4 @@
-"""A cluster that loses its metadata in an earlier format cannot activate the latest one first."""
+"""A cluster of each earlier format loses its metadata, and is recovered from its slot files."""
 
 import json
 import shutil

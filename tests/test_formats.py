@@ -10,14 +10,15 @@ import tarfile
 from hashlib import sha256
 
 import pytest
-from botocore.exceptions import ClientError
 from obspy import UTCDateTime
 from obspy.clients.fdsn import Client
 from obspy.clients.fdsn.header import FDSNNoDataException
 
 from support.cluster import COMMAND_TIMEOUT_SECONDS, Cluster, start_cluster, wait_until
 from support.format_fixture import extract_fixture, get_fixture_path
-from support.s3 import MIB, NO_RETRIES, expect_error, generate_bytes, read_object
+from support.s3 import MIB, expect_error, generate_bytes, read_object
+
+OLDEST_RUNNING_FORMAT = 18
 
 
 @pytest.fixture(scope="class")
@@ -52,22 +53,22 @@ def create_fdsn_client(cluster: Cluster) -> Client:
     return Client(cluster.endpoint, user=user, password=password)
 
 
-def test_format_1_is_read_only_until_a_later_one_is_activated(clast_binary, tmp_path):
+def test_earlier_format_is_upgraded_without_waiting_for_an_absent_node(clast_binary, tmp_path):
     cluster = Cluster(clast_binary, extract_fixture(1, tmp_path) / "cluster")
     try:
         cluster.run_dev_command("start", *(f"node-{index}" for index in range(8)), "gateway-0")
-        client = cluster.create_client(config=NO_RETRIES)
-        wait_until(
-            lambda: cluster.get_report("cluster", "format")["down_processes"] == ["node-8"],
-            "the activation waits for the absent node",
-        )
+        client = cluster.create_client()
+        wait_until(lambda: cluster.get_report("status")["nodes_down"] == 1, "node-8 is down")
+        report = cluster.get_report("cluster", "format")
+        assert report["active_version"] == OLDEST_RUNNING_FORMAT
+        if report["latest_version"] > OLDEST_RUNNING_FORMAT:
+            assert report["down_processes"] == ["node-8"]
         assert read_object(client, "archive", "short") == b"shorter than one symbol"
-        with pytest.raises(ClientError, match="needs format version 2"):
-            client.put_object(Bucket="private", Key="new", Body=b"")
         report = cluster.get_report("cluster", "format", "--force-activation")
         assert report["active_version"] == report["latest_version"]
         cluster.run_dev_command("up")
-        cluster.create_client().put_object(Bucket="private", Key="new", Body=b"the key is free")
+        client.put_object(Bucket="private", Key="new", Body=b"written after the upgrade")
+        assert read_object(client, "private", "new") == b"written after the upgrade"
     finally:
         cluster.run_dev_command("down")
 

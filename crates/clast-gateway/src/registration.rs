@@ -27,7 +27,7 @@ pub struct UnregisteredGateway {
 }
 
 impl UnregisteredGateway {
-    /// Waits until the `cluster` group answers, and changes nothing in it. `monitor` reports on the wait.
+    /// Waits until the `cluster` group answers, and changes none of its tables. `monitor` reports on the wait.
     pub async fn connect(
         config: GatewayConfig,
         monitor: &StartupMonitor,

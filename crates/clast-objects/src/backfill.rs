@@ -9,7 +9,6 @@ use clast_metadata::{
 };
 use clast_planner::Timestamp;
 use clast_protocol::IoClass;
-use clast_rpc::FormatVersion;
 use clast_runtime::compute::run_job;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -83,10 +82,9 @@ impl BackfillReport {
 }
 
 impl Objects {
-    /// Returns `None` until the format allows the backfill, and if a shard does not answer.
+    /// Returns `None` if a shard does not answer.
     pub async fn describe_backfill(&self) -> Option<BackfillReport> {
         let metadata = &self.cluster.metadata;
-        metadata.require_format(FormatVersion::SHARED_COPIES).ok()?;
         let shards = 0..metadata.raft().get_catalog_shard_count();
         let states = try_join_all(shards.map(|shard| metadata.get_backfill_state(shard)));
         let (states, view) = (states.await.ok()?, self.cluster.get_view());
@@ -118,9 +116,7 @@ impl Objects {
     }
 
     fn may_backfill(&self, shard: u32) -> bool {
-        self.maintains_shard(shard)
-            && self.cluster.rpc.get_active_format() >= FormatVersion::SHARED_COPIES
-            && !self.cluster.get_view().settings().is_backfill_paused
+        self.maintains_shard(shard) && !self.cluster.get_view().settings().is_backfill_paused
     }
 
     /// Returns whether the backfill has finished.

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use clast_metadata::{Manifest, ObjectAttributes, Stripe, StripeList};
-use clast_planner::split_range;
-use clast_rpc::FormatVersion;
+use clast_metadata::{Manifest, ObjectAttributes, StripeList};
 use clast_runtime::compute::run_job;
 use clast_stripes::read::ReadError;
 use clast_stripes::write::{
@@ -122,12 +120,7 @@ impl Objects {
         source: &Manifest,
         range: Range<u64>,
     ) -> Result<Option<(StripeList, u64)>, ObjectError> {
-        let (stripes, offset) = select_stripes(&source.stripes, range.clone());
-        if self.cluster.rpc.get_active_format() < FormatVersion::INTERLEAVED_STRIPES
-            && !are_sections(&stripes, range, self.cluster.profile.chunk_size())
-        {
-            return Ok(None);
-        }
+        let (stripes, offset) = select_stripes(&source.stripes, range);
         let degraded = self.find_degraded_chunks(stripes.iter_chunks().collect(), Evidence::None);
         Ok(degraded.await?.is_empty().then_some((stripes, offset)))
     }
@@ -143,12 +136,6 @@ fn select_stripes(stripes: &StripeList, range: Range<u64>) -> (StripeList, u64) 
     (selected.map(|(_, stripe)| stripe.clone()).collect(), offset)
 }
 
-/// Returns whether `stripes`, which overlap `range`, are the sections of an upload of that range.
-fn are_sections(stripes: &StripeList, range: Range<u64>, chunk_size: usize) -> bool {
-    let lengths = split_range(range, chunk_size as u64).map(|range| range.end - range.start);
-    lengths.eq(stripes.iter().map(Stripe::length))
-}
-
 #[cfg(test)]
 mod tests {
     use clast_codec::Hash;
@@ -158,7 +145,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn chunks_are_sections_only_if_every_boundary_agrees() {
+    fn a_range_selects_the_chunks_that_it_overlaps() {
         let chunks = [4, 4, 1, 4, 2].map(|length| ChunkRef {
             address: ChunkAddress {
                 length,
@@ -167,17 +154,12 @@ mod tests {
             hash: Hash::default(),
         });
         let stripes = StripeList::from_plain_chunks(chunks);
-        for (range, indices) in [(0..8, 0..2), (4..9, 1..3), (9..15, 3..5)] {
-            let (selected, offset) = select_stripes(&stripes, range.clone());
+        for (range, indices, expected_offset) in
+            [(0..8, 0..2, 0), (4..9, 1..3, 0), (10..15, 3..5, 1)]
+        {
+            let (selected, offset) = select_stripes(&stripes, range);
             assert_eq!(Vec::from_iter(selected.iter_chunks()), chunks[indices]);
-            assert!(offset == 0 && are_sections(&selected, range, 4));
-        }
-        for range in [1..5, 0..7, 4..13, 0..15] {
-            assert!(!are_sections(
-                &select_stripes(&stripes, range.clone()).0,
-                range,
-                4
-            ));
+            assert_eq!(offset, expected_offset);
         }
     }
 }

@@ -12,7 +12,6 @@ use clast_metadata::{
     Manifest, ManifestInsert, MetadataClient, MetadataError, Rejection,
 };
 use clast_planner::Timestamp;
-use clast_rpc::FormatVersion;
 use clast_rpc::encoding::encode;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -134,7 +133,6 @@ impl Objects {
         action: CorrectionAction,
         access_key: &str,
     ) -> Result<KeyState, CorrectionError> {
-        self.check_format()?;
         let mut state = self.load_state(name).await?;
         for _ in 0..MAX_ATTEMPT_COUNT {
             state = self.publish_state(state).await?;
@@ -226,24 +224,9 @@ impl Objects {
             access_key: access_key.to_owned(),
             action: action.clone(),
         };
-        let (mut exclusion, format) = (
-            state.exclusion.clone(),
-            self.cluster.rpc.get_active_format(),
-        );
-        exclusion.set_revision(state.compute_next_revision(exclusion.revision), format);
-        exclusion.update_withdrawal(action, format);
-        if let Err(error) = self
-            .cluster
-            .metadata
-            .require_format(FormatVersion::CORRECTIONS)
-        {
-            exclusion.is_excluded = match (correction.action, exclusion.history.is_empty()) {
-                (CorrectionAction::Exclude, true) => true,
-                (CorrectionAction::Include, true) => false,
-                _ => return Err(ObjectError::from(error).into()),
-            };
-            return Ok(exclusion);
-        }
+        let mut exclusion = state.exclusion.clone();
+        exclusion.set_revision(state.compute_next_revision(exclusion.revision));
+        exclusion.update_withdrawal(action);
         // Each segment of a manifest copy has the history. Writers must leave room for a withdrawal.
         let divisor = if correction.action.get_exclusion().is_some() {
             4
@@ -367,8 +350,7 @@ impl Objects {
         let (version, mut exclusion) = (state.get_version(), state.exclusion.clone());
         let mut state = self.publish_version(state).await?;
         if state.get_version() == version && !state.copy_chunks.is_empty() {
-            let format = self.cluster.rpc.get_active_format();
-            exclusion.set_revision(state.compute_next_revision(exclusion.revision), format);
+            exclusion.set_revision(state.compute_next_revision(exclusion.revision));
             let name = state.manifest.get_name();
             let reserved =
                 self.authenticate_state(&name, self.reserve_exclusion(state, &exclusion).await?)?;

@@ -38,7 +38,6 @@ pub trait Indexer: Send + Sync {
 impl Objects {
     /// Returns the state of `name` after publishing any pending change.
     pub async fn load_published_state(&self, name: &FileName) -> Result<KeyState, ObjectError> {
-        self.check_format()?;
         self.publish_state(self.load_state(name).await?).await
     }
 

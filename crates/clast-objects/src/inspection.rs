@@ -76,8 +76,7 @@ impl Objects {
         first_chunk: usize,
         access_key: &str,
     ) -> Result<InspectionReport, ObjectError> {
-        // Format 1 records no copies. The backfill stores one for every key after the activation.
-        let copy_chunks = if first_chunk == 0 && self.check_format().is_ok() {
+        let copy_chunks = if first_chunk == 0 {
             self.find_copy_chunks(name).await?
         } else {
             Some(Arc::default())
@@ -104,7 +103,6 @@ impl Objects {
         &self,
         mut request: BatchInspectionRequest,
     ) -> Result<BatchInspectionReport, ObjectError> {
-        self.check_format()?;
         request.keys.truncate(BatchInspectionRequest::MAX_KEY_COUNT);
         let names = Vec::from_iter(
             request

@@ -38,15 +38,14 @@ use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clast_metadata::{FileName, ListRequest, Listing, Manifest, ObjectAttributes, ObjectSummary};
-use clast_rpc::FormatVersion;
+use clast_metadata::{FileName, ListRequest, Listing, Manifest, ObjectSummary};
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::damage::DamageReporter;
 use clast_runtime::history::HistoryGuard;
 use clast_runtime::worker::TaskGroup;
 use clast_stripes::read::{Reader, is_released};
 use clast_stripes::write::{
-    Content, ContentObserver, ContentRequest, ContentTarget, ReceiveError, WriteError, Writer,
+    Content, ContentObserver, ContentRequest, ContentTarget, ReceiveError, Writer,
 };
 use futures::Stream;
 use tokio::sync::Semaphore;
@@ -140,21 +139,9 @@ impl Objects {
         objects
     }
 
-    /// Fails in format 1, which is read-only because it has no reservations and no revisions.
-    fn check_format(&self) -> Result<(), ObjectError> {
-        Ok(self.cluster.metadata.require_format(FormatVersion::V2)?)
-    }
-
     /// Fails if this gateway's local state already rules out a write.
     pub fn check_writable(&self) -> Result<(), ObjectError> {
-        self.check_format()?;
         Ok(self.writer.check_ready()?)
-    }
-
-    /// Fails unless the active format can store `attributes`, so that no body is received in vain.
-    pub fn check_attributes(&self, attributes: &ObjectAttributes) -> Result<(), ObjectError> {
-        let version = attributes.get_required_format();
-        Ok(self.cluster.metadata.require_format(version)?)
     }
 
     /// Succeeds if a write would: a volume is open, and every Raft group has a quorum with free space.
@@ -194,7 +181,6 @@ impl Objects {
         access_key: &str,
         observer: O,
     ) -> Result<(Content, O), ReceiveError<E>> {
-        (self.check_format()).map_err(|error| WriteError::Unavailable(error.to_string()))?;
         let request = ContentRequest {
             target,
             size,

@@ -102,7 +102,7 @@ impl Objects {
 
     pub(crate) fn maintains_shard(&self, shard: u32) -> bool {
         let view = self.cluster.get_view();
-        self.check_format().is_ok() && is_assigned(&self.cluster, &view, shard.into())
+        is_assigned(&self.cluster, &view, shard.into())
     }
 
     pub(crate) async fn wait_for_sweep(&self, shard: u32) {

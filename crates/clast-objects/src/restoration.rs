@@ -104,7 +104,6 @@ impl Objects {
         &self,
         request: RestorationRequest,
     ) -> Result<RestorationReport, ObjectError> {
-        self.check_format()?;
         let name = FileName::new(&request.bucket, &request.key);
         let state = self.load_state(&name).await?;
         let page = request.chunk..request.chunk.saturating_add(PAGE_CHUNK_COUNT);

@@ -66,7 +66,9 @@ use clast_raft::{ClusterSurvey, GroupId, RaftClient, RaftError};
 pub use clast_raft::{GroupAssessment, QuorumState};
 use clast_rpc::{Bundle, Client, FormatVersion, GatewayKeys, Peer, TransportConfig};
 use clast_runtime::certifier::Certifier;
-use clast_runtime::cluster::{ClusterHandle, ConnectError, get_gateway_keys, get_peer};
+use clast_runtime::cluster::{
+    ClusterHandle, ConnectError, activate_format, get_gateway_keys, get_peer,
+};
 use clast_runtime::damage::DamageReporter;
 use clast_runtime::peers::PeerHealth;
 use clast_runtime::worker::TaskGroup;
@@ -176,6 +178,7 @@ impl Recovery {
         report_step: impl Fn(&str),
     ) -> Result<Self, RecoveryError> {
         let keys = get_gateway_keys(&config.bundle)?.clone();
+        activate_format(&config.bundle, FormatVersion::OLDEST_RUNNING)?;
         let tolerance = config.bundle.parameters().profile.tolerance();
         let create_clients = || {
             let rpc = Client::new(&config.bundle, config.transport);

@@ -70,8 +70,9 @@ impl FormatVersion {
     /// Volumes with the grid layout, and the setting `layout`.
     pub const GRID_LAYOUT: Self = Self(21);
 
-    /// The highest version of the previous release. A peer that does not support it is refused.
-    pub const PREVIOUS_RELEASE: Self = Self::V2;
+    /// The oldest version in which a cluster runs. A peer that does not support it is refused, so a
+    /// gateway activates it without asking. Earlier versions remain only in stored data and logs.
+    pub const OLDEST_RUNNING: Self = Self::V18;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
     pub const LATEST: Self = Self::DATED_CHANGES;

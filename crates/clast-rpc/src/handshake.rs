@@ -147,7 +147,7 @@ impl TlsEndpoint {
         let protocol = Protocol::list_all(true)
             .find(|protocol| Some(&protocol.format_name()[..]) == name)
             .ok_or_else(|| io::Error::other("peer offered no protocol version"))?;
-        let min_version = (self.format.get_version()).max(FormatVersion::PREVIOUS_RELEASE);
+        let min_version = (self.format.get_version()).max(FormatVersion::OLDEST_RUNNING);
         if protocol.version >= min_version {
             return Ok(protocol);
         }

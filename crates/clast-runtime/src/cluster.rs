@@ -11,7 +11,7 @@ use clast_metadata::{Bucket, ClusterView, ClusterWatcher, MetadataClient, Metada
 use clast_planner::{GatewaySession, Node, Timestamp, rendezvous};
 use clast_protocol::record::{ChunkIdentity, Record};
 use clast_raft::{BootstrapId, RaftClient};
-use clast_rpc::{Bundle, Client, GatewayKeys, Peer, TransportConfig};
+use clast_rpc::{Activation, Bundle, Client, FormatVersion, GatewayKeys, Peer, TransportConfig};
 use tokio::time::Instant;
 
 use crate::keys::Keys;
@@ -40,6 +40,8 @@ pub enum ConnectError {
 }
 
 /// The identity of a gateway, and its clients of the nodes and the metadata.
+///
+/// Its active format is at least [`FormatVersion::OLDEST_RUNNING`].
 ///
 /// It holds no settings, metrics or state of a subsystem. A type that needs those is given them.
 pub struct ClusterHandle {
@@ -72,6 +74,7 @@ impl ClusterHandle {
     ) -> Result<Self, ConnectError> {
         let profile = bundle.parameters().profile;
         let keys = Keys::new(profile, get_gateway_keys(bundle)?);
+        activate_format(bundle, FormatVersion::OLDEST_RUNNING)?;
         if let Some(path) = &peer_cache {
             bundle
                 .revocations()
@@ -157,6 +160,14 @@ impl ClusterHandle {
     pub fn get_history(&self) -> Option<BootstrapId> {
         self.metadata.raft().get_history()
     }
+}
+
+/// Activates `version` unless a later one is active. The connections of `bundle` carry it to the nodes.
+pub fn activate_format(bundle: &Bundle, version: FormatVersion) -> Result<(), ConnectError> {
+    let activation = Activation::sign(get_gateway_keys(bundle)?, version);
+    let result = bundle.active_format().apply_activation(activation);
+    result.expect("a gateway accepts its own activation");
+    Ok(())
 }
 
 /// Returns the RPC address and certified name of `node`.

@@ -14,7 +14,6 @@ use aws_lc_rs::{digest, hmac};
 use clast_gateway::{AccessKeyError, Gateway};
 use clast_metadata::AccessKey;
 use clast_planner::Timestamp;
-use clast_rpc::FormatVersion;
 use futures::FutureExt;
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, Method, Uri};
@@ -91,22 +90,13 @@ impl DigestAuthenticator {
         let body_hash = body.map(|body| digest::digest(&digest::SHA256, body));
         let is_valid = |body_hash: &[u8]| is_valid_nonce(&self.nonce_key, nonce, body_hash, now);
         let is_accepted = match &body_hash {
-            Some(hash) => {
-                digest.is_claimed
-                    || is_valid(hash.as_ref())
-                    || !self.binds_bodies() && is_valid(&[])
-            }
+            Some(hash) => digest.is_claimed || is_valid(hash.as_ref()),
             None => is_valid(&[]) || self.is_valid_for_any_body(nonce, now),
         };
         match is_accepted {
             true => Ok(()),
             false => Err(self.create_challenge(STALE_NONCE, true, body_hash)),
         }
-    }
-
-    /// Gateways of earlier releases neither issue nor accept a nonce that covers a body.
-    fn binds_bodies(&self) -> bool {
-        self.gateway.formats().get_active_format() >= FormatVersion::V17
     }
 
     async fn verify_digest(
@@ -201,12 +191,9 @@ impl DigestAuthenticator {
         is_stale: bool,
         body_hash: Option<digest::Digest>,
     ) -> FdsnError {
-        let body_hash = body_hash.filter(|_| self.binds_bodies());
         let body_hash = body_hash.as_ref().map_or(&[][..], AsRef::as_ref);
-        let mut nonce = create_nonce(&self.nonce_key, Timestamp::now(), body_hash);
-        if self.gateway.formats().get_active_format() >= FormatVersion::V18 {
-            nonce += &format!("-{}", hex::encode(body_hash));
-        }
+        let nonce = create_nonce(&self.nonce_key, Timestamp::now(), body_hash);
+        let nonce = format!("{nonce}-{}", hex::encode(body_hash));
         let challenge = format!(
             r#"Digest realm="{REALM}", nonce="{nonce}", qop="auth", algorithm=MD5, stale={is_stale}"#
         );
@@ -223,7 +210,7 @@ fn create_nonce(key: &hmac::Key, Timestamp(issued_at): Timestamp, body_hash: &[u
     format!("{issued_at}-{}", hex::encode(hmac::sign(key, &message)))
 }
 
-/// From [`FormatVersion::V18`], a nonce ends with the hash that its MAC covers.
+/// A nonce ends with the hash that its MAC covers.
 fn parse_body_hash(nonce: &str) -> Option<Vec<u8>> {
     hex::decode(nonce.splitn(3, '-').nth(2)?).ok()
 }

@@ -8,7 +8,6 @@ use super::attributes::parse_attributes;
 use super::body::receive_body;
 use super::checksum::build_checksum_headers;
 use super::conditions::{check_commit, check_write_preconditions};
-use super::error::MapS3Error;
 use super::tagging::parse_tags;
 
 pub(super) async fn put_object(
@@ -18,10 +17,6 @@ pub(super) async fn put_object(
     let body = request.input.body.take();
     let mut attributes = parse_attributes(&request.headers, request.input.metadata.take())?;
     attributes.tags = parse_tags(&request.headers)?;
-    gateway
-        .objects()
-        .check_attributes(&attributes)
-        .map_s3_error()?;
     let dto::PutObjectInput { bucket, key, .. } = &request.input;
     check_write_preconditions(gateway, &request.headers, bucket, key).await?;
 

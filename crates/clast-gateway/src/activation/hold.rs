@@ -1,7 +1,6 @@
 //! Stores an operator's hold on the activation of the next format.
 //!
-//! A hold is set while the previous release still runs, so it must be a command of format 2. Each
-//! change is logged as an access key that is revoked from the start and has no secret. Its ID is
+//! Each change is logged as an access key that is revoked from the start and has no secret. Its ID is
 //! `format-hold/VERSION/NUMBER`, and the cluster stays in VERSION while it has an odd number of
 //! those. An ID is created only once, so a repeated or concurrent change counts once.
 

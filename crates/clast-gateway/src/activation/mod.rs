@@ -13,8 +13,8 @@ use std::time::Duration;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{GatewaySession, Membership, Node, NodeId};
 use clast_protocol::{FormatAdvertisement, ProbeFormats, SupportedFormats};
-use clast_rpc::{Activation, CallError, FormatVersion, GatewayKeys, Payload};
-use clast_runtime::cluster::{ClusterHandle, get_peer};
+use clast_rpc::{CallError, FormatVersion, GatewayKeys, Payload};
+use clast_runtime::cluster::{ClusterHandle, activate_format, get_peer};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -70,11 +70,6 @@ pub struct FormatCommands {
 }
 
 impl FormatCommands {
-    /// Returns the version that this gateway knows to be active.
-    pub fn get_active_format(&self) -> FormatVersion {
-        self.cluster.rpc.get_active_format()
-    }
-
     /// Reports the active format version, and the processes that the next one waits for.
     pub async fn describe_format(&self) -> Result<FormatReport, MetadataError> {
         survey_formats(&self.cluster).await
@@ -156,10 +151,8 @@ pub(crate) async fn activate_when_supported(cluster: Arc<ClusterHandle>) {
 
 /// Returns once a quorum of the `cluster` group has stored the activation.
 async fn activate_latest_format(cluster: &ClusterHandle) -> Result<(), MetadataError> {
-    let activation = Activation::sign(get_keys(cluster), FormatVersion::LATEST);
-    let format = cluster.bundle.active_format();
-    let result = format.apply_activation(activation);
-    result.expect("a gateway accepts its own activation");
+    let result = activate_format(&cluster.bundle, FormatVersion::LATEST);
+    result.expect("a gateway has a gateway's bundle");
     cluster.refresh_view().await.map(drop)
 }
 

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use clast_metadata::MetadataError;
 use clast_planner::{Disk, MAX_DISK_COUNT, Node, NodeDisks, SlotFileId, Timestamp};
 use clast_protocol::{DirectoryReport, NodeReport};
-use clast_rpc::FormatVersion;
 use clast_runtime::cluster::ClusterHandle;
 
 /// Commits the disks of `report` if they differ from those of `node`, which was read before the
@@ -18,9 +17,6 @@ pub async fn commit_disks(
     node: &Node,
     report: &NodeReport,
 ) -> Result<(), MetadataError> {
-    if cluster.rpc.get_active_format() < FormatVersion::V2 {
-        return Ok(());
-    }
     let view = cluster.get_view();
     let is_own_file = |file: SlotFileId| {
         view.get_volume(file.volume)

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clast_metadata::{ClusterView, NodeUpdate, NodeUsage};
-use clast_planner::{GatewayId, Membership, Node, NodeId, SiteId, Timestamp};
+use clast_planner::{GatewayId, Membership, Node, NodeId, Timestamp};
 use clast_protocol::{DiskState, NodeReport, Probe};
-use clast_rpc::{FormatVersion, Payload};
+use clast_rpc::Payload;
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use clast_runtime::worker::TaskGroup;
 use parking_lot::Mutex;
@@ -72,7 +72,7 @@ pub(super) async fn probe_nodes(cluster: Arc<ClusterHandle>, tasks: TaskGroup) {
     loop {
         let view = cluster.get_view();
         let topology = Arc::clone(view.topology());
-        let connectivity = Connectivity::new(&topology, &list_gateways(&cluster, &view));
+        let connectivity = Connectivity::new(&topology, &list_gateways(&view));
         drop(view);
         *state.connectivity.lock() = connectivity;
         (state.failing_nodes.lock()).retain(|&id| topology.get_node(id).is_some());
@@ -129,14 +129,10 @@ async fn monitor_node(
     }
 }
 
-/// Returns the live gateways. All must choose the same probers, and an earlier program ignores sites.
-fn list_gateways(cluster: &ClusterHandle, view: &ClusterView) -> Gateways {
-    let uses_sites = cluster.rpc.get_active_format() >= FormatVersion::V17;
+/// Returns the live gateways.
+fn list_gateways(view: &ClusterView) -> Gateways {
     (view.gateways().filter(|record| record.is_live))
-        .map(|record| {
-            let site = if uses_sites { record.site } else { SiteId(0) };
-            (record.session.gateway, site)
-        })
+        .map(|record| (record.session.gateway, record.site))
         .collect()
 }
 
@@ -148,7 +144,7 @@ fn find_assignment(
 ) -> Option<(Node, Probers)> {
     let view = cluster.get_view();
     let node = view.topology().get_node(id)?;
-    let gateways = list_gateways(cluster, &view);
+    let gateways = list_gateways(&view);
     let probers = state.connectivity.lock().select_probers(node, &gateways);
     let is_assigned = node.membership != Membership::Removed
         && probers.all.contains_key(&cluster.session.gateway);
@@ -183,7 +179,7 @@ async fn probe_node(cluster: &ClusterHandle, node: &Node, timeout: &ProbeTimeout
             })
         }
         Ok((report, _)) if report.is_stopping => ProbeOutcome::Stopping,
-        Ok((report, _)) if has_only_failed_disks(cluster, &report) => {
+        Ok((report, _)) if has_only_failed_disks(&report) => {
             commit_lost_slots(cluster, node, report.lost_slots).await;
             ProbeOutcome::NotReady
         }
@@ -195,13 +191,10 @@ async fn probe_node(cluster: &ClusterHandle, node: &Node, timeout: &ProbeTimeout
     }
 }
 
-/// Returns whether the node of `report` is not ready because all its disks have failed. An earlier
-/// program also fails a disk that only denies access.
-fn has_only_failed_disks(cluster: &ClusterHandle, report: &NodeReport) -> bool {
+/// Returns whether the node of `report` is not ready because all its disks have failed.
+fn has_only_failed_disks(report: &NodeReport) -> bool {
     let mut states = report.directories.iter().map(|entry| entry.disk.state);
-    cluster.rpc.get_active_format() >= FormatVersion::V16
-        && !report.directories.is_empty()
-        && states.all(|state| state == DiskState::Failed)
+    !report.directories.is_empty() && states.all(|state| state == DiskState::Failed)
 }
 
 /// Commits updates in batches. The next probe of a node repeats an update that was not applied.

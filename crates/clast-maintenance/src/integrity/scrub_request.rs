@@ -8,7 +8,6 @@ use clast_metadata::{
 };
 use clast_objects::ObjectError;
 use clast_planner::{RangeSet, VolumeId};
-use clast_rpc::FormatVersion;
 use clast_stripes::read::get_record_range;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -137,9 +136,6 @@ impl IntegrityCommands {
         prefix: &FileName,
     ) -> Result<BTreeMap<VolumeId, RangeSet>, ScrubError> {
         let (cluster, target) = (&self.cluster, ScrubTarget::Prefix(prefix.clone()));
-        cluster
-            .metadata
-            .require_format(FormatVersion::SCRUB_SCOPES)?;
         let mut request = ListRequest {
             bucket: prefix.bucket.clone(),
             prefix: prefix.key.clone(),

@@ -80,17 +80,15 @@ impl CorrectionAction {
 }
 
 impl Exclusion {
-    /// Sets `revision`. In a `format` that can store it, the withdrawal keeps its own revision.
-    pub fn set_revision(&mut self, revision: u64, format: FormatVersion) {
-        if format >= FormatVersion::V18 {
-            self.withdrawal = self.get_withdrawal_state();
-        }
+    /// Sets `revision`. The withdrawal keeps its own revision.
+    pub fn set_revision(&mut self, revision: u64) {
+        self.withdrawal = self.get_withdrawal_state();
         self.revision = revision;
     }
 
-    /// Makes `action` the `withdrawal` of the current revision, if it is one or a reversal, and `format` can store that.
-    pub fn update_withdrawal(&mut self, action: &CorrectionAction, format: FormatVersion) {
-        if format >= FormatVersion::V18 && action.get_exclusion().is_none() {
+    /// Makes `action` the `withdrawal` of the current revision, if it is one or a reversal.
+    pub fn update_withdrawal(&mut self, action: &CorrectionAction) {
+        if action.get_exclusion().is_none() {
             self.withdrawal = Some(WithdrawalState {
                 revision: self.revision,
                 is_withdrawn: *action != CorrectionAction::Reinstate,
@@ -298,8 +296,8 @@ mod tests {
 
     fn apply_action(exclusion: &Exclusion, revision: u64, action: CorrectionAction) -> Exclusion {
         let mut exclusion = exclusion.clone();
-        exclusion.set_revision(revision, FormatVersion::V18);
-        exclusion.update_withdrawal(&action, FormatVersion::V18);
+        exclusion.set_revision(revision);
+        exclusion.update_withdrawal(&action);
         exclusion.add_correction(Correction {
             time: Timestamp(revision),
             access_key: String::new(),

@@ -1,8 +1,6 @@
-//! Calls about usage, growth and bucket totals. All need [`FormatVersion::ACCOUNTING`].
+//! Calls about usage, growth and bucket totals.
 
 use std::ops::RangeInclusive;
-
-use clast_rpc::FormatVersion;
 
 use super::{MetadataClient, Result, Transport};
 use crate::catalog::totals::{AdvanceTotals, GetTotals};
@@ -24,7 +22,6 @@ impl<T: Transport> MetadataClient<T> {
         days: RangeInclusive<Day>,
         mut consume_row: impl FnMut(DailyUsage),
     ) -> Result<()> {
-        self.require_format(FormatVersion::ACCOUNTING)?;
         let (first_day, last_day) = days.into_inner();
         let mut next_start = Some(first_day.0.to_key_bytes());
         while let Some(start) = next_start {
@@ -49,7 +46,6 @@ impl<T: Transport> MetadataClient<T> {
 
     /// Returns the bucket totals of `shard`.
     pub async fn get_totals(&self, shard: u32) -> Result<ShardTotals> {
-        self.require_format(FormatVersion::ACCOUNTING)?;
         self.query_shard(shard, GetTotals {}).await
     }
 

@@ -1,4 +1,4 @@
-//! Calls of the backfill. All need [`clast_rpc::FormatVersion::SHARED_COPIES`].
+//! Calls of the backfill.
 
 use super::{MetadataClient, Result, Transport};
 use crate::catalog::backfill::{

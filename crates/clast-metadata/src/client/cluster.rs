@@ -6,7 +6,6 @@ use std::time::Duration;
 use clast_codec::Hash;
 use clast_planner::{GatewaySession, Membership, NodeId, SlotFileId, Timestamp, VolumeId};
 use clast_raft::GroupId;
-use clast_rpc::FormatVersion;
 
 use super::{MetadataClient, Result, Transport, decode_response, encode_request};
 use crate::cluster::access::{
@@ -185,24 +184,19 @@ impl<T: Transport> MetadataClient<T> {
     pub async fn renew_lease(
         &self,
         session: GatewaySession,
-        mut condition: GatewayCondition,
+        condition: GatewayCondition,
     ) -> Result<()> {
         let renewal_count = self.renewal_count.fetch_add(1, Ordering::Relaxed) + 1;
-        condition.has_repeated_rewrites &= self.transport.get_active_format() >= FormatVersion::V18;
-        let has_conditions = self.transport.get_active_format() >= FormatVersion::V16;
         self.propose_to_cluster(RenewLease {
             session,
             renewal_count,
-            condition: has_conditions.then_some(condition),
+            condition: Some(condition),
         })
         .await
     }
 
-    /// Records that `session` accepts no more requests. Does nothing in an earlier format than 16.
+    /// Records that `session` accepts no more requests.
     pub async fn announce_gateway_stop(&self, session: GatewaySession) -> Result<()> {
-        if self.transport.get_active_format() < FormatVersion::V16 {
-            return Ok(());
-        }
         self.propose_to_cluster(AnnounceGatewayStop { session })
             .await
     }
@@ -244,12 +238,11 @@ impl<T: Transport> MetadataClient<T> {
 
     /// Sets [`Bucket::waveform_mark`] to `On` or `Off`, and returns it.
     pub async fn set_waveform_mark(&self, bucket: &str, is_served: bool) -> Result<WaveformMark> {
-        let has_history = self.require_format(FormatVersion::V17).is_ok();
         self.update_bucket(bucket, |Bucket { name, revision, .. }| SetWaveformMark {
             name,
             revision,
             is_served,
-            time: has_history.then(Timestamp::now),
+            time: Some(Timestamp::now()),
         })
         .await
     }

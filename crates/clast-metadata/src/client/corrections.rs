@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use clast_planner::epochs::COUNTER_VALUES_PER_EPOCH;
-use clast_rpc::FormatVersion;
 use futures::future::try_join_all;
 
 use super::{MetadataClient, Result, Transport};
@@ -23,9 +22,6 @@ impl<T: Transport> MetadataClient<T> {
         first: &FileName,
         last: Option<&FileName>,
     ) -> Result<Vec<CorrectedKey>> {
-        if self.transport.get_active_format() < FormatVersion::CORRECTIONS {
-            return Ok(Vec::new());
-        }
         let list_shard = |shard| async move {
             let mut keys = Vec::<CorrectedKey>::new();
             loop {
@@ -63,15 +59,11 @@ impl<T: Transport> MetadataClient<T> {
     }
 
     /// Gives the shard of a stored key the withdrawal that `cluster` has, if that is later than `known`.
-    /// Does nothing before [`FormatVersion::V18`].
     pub async fn propagate_withdrawal(
         &self,
         recovery_epoch: u32,
         known: &Withdrawal,
     ) -> Result<()> {
-        if self.transport.get_active_format() < FormatVersion::V18 {
-            return Ok(());
-        }
         let latest = self.get_withdrawal(known.name.clone()).await?;
         let Some(latest) = latest.filter(|latest| latest.revision > known.revision) else {
             return Ok(());
@@ -106,7 +98,6 @@ impl<T: Transport> MetadataClient<T> {
         name: FileName,
         is_withdrawn: bool,
     ) -> Result<()> {
-        self.require_format(FormatVersion::V16)?;
         let shard = self.compute_shard(&name.bucket, &name.key);
         let epoch = u64::from(
             self.query_shard(shard, GetPosition {})

@@ -70,11 +70,8 @@ impl<T: Transport> MetadataClient<T> {
         Ok(try_join_all(shards.map(list_changes)).await?.concat())
     }
 
-    /// Returns the times of each shard, and of `cluster` as `None`, if their format has final times.
+    /// Returns the times of each shard, and of `cluster` as `None`.
     async fn list_group_times(&self) -> Result<Vec<(Option<u32>, GroupTimes)>> {
-        if self.transport.get_active_format() < FormatVersion::V17 {
-            return Ok(Vec::new());
-        }
         let query_group = |shard| async move {
             let times = match shard {
                 Some(shard) => self.query_shard(shard, GetGroupTimes {}).await?,
@@ -89,9 +86,6 @@ impl<T: Transport> MetadataClient<T> {
     /// Fails if the shard of the key `name` could take a supersession at `time` for an old one, which
     /// overlapping searches would not notice.
     pub async fn check_supersession_time(&self, name: &FileName, time: Timestamp) -> Result<()> {
-        if self.transport.get_active_format() < FormatVersion::V17 {
-            return Ok(());
-        }
         let shard = self.compute_shard(&name.bucket, &name.key);
         check_clock_skew(
             self.query_shard(shard, GetGroupTimes {}).await?.leader_time,

@@ -60,7 +60,6 @@ impl<T: Transport> MetadataClient<T> {
         if nodes == current.abandoned_nodes {
             return Ok(());
         }
-        self.require_format(clast_rpc::FormatVersion::V18)?;
         let mut loss = current;
         loss.revision += 1;
         loss.abandoned_nodes = nodes;

@@ -7,7 +7,6 @@ use std::ops::Range;
 use clast_planner::{
     GatewayId, GatewaySession, Membership, Node, NodeId, SlotFileId, Timestamp, VolumeId,
 };
-use clast_rpc::FormatVersion;
 
 use super::cluster::retry_on_conflict;
 use super::{MetadataClient, Result, Transport};
@@ -31,11 +30,7 @@ impl<T: Transport> MetadataClient<T> {
         modify: impl Fn(&mut ClusterSettings),
     ) -> Result<ClusterSettings> {
         retry_on_conflict(|| async {
-            let mut current = self.query_cluster(GetSettings {}).await?;
-            // Format 2 may have stored a depth, which had no effect and must not block other changes.
-            if self.transport.get_active_format() < FormatVersion::INTERLEAVED_STRIPES {
-                current.max_stripe_depth = None;
-            }
+            let current = self.query_cluster(GetSettings {}).await?;
             let mut settings = current;
             modify(&mut settings);
             if settings != current {
@@ -58,10 +53,7 @@ impl<T: Transport> MetadataClient<T> {
         membership: Membership,
         remaining_nodes: &BTreeSet<NodeId>,
     ) -> Result<()> {
-        if nodes.is_empty() || self.transport.get_active_format() < FormatVersion::V16 {
-            for &node in nodes {
-                self.set_node_membership(node, membership).await?;
-            }
+        if nodes.is_empty() {
             return Ok(());
         }
         let prepare_update = |node| async move {
@@ -103,18 +95,15 @@ impl<T: Transport> MetadataClient<T> {
     /// slot. A node that is being removed also stays while it has a retained or salvaged file outside
     /// `examined_files`. Returns whether it is retired.
     pub async fn retire_node(&self, node: &Node, examined_files: &[SlotFileId]) -> Result<bool> {
-        let is_enforced = self.transport.get_active_format() >= FormatVersion::V16;
         self.propose_to_cluster(RetireNode {
             node: node.id,
             revision: node.revision,
-            examined_files: Vec::from(if is_enforced { examined_files } else { &[] }),
+            examined_files: examined_files.to_vec(),
         })
         .await
     }
 
     /// Ends `session` permanently. Its gateway is not listed until it registers again.
-    ///
-    /// This needs no command of its own, which a voter of an earlier release would not apply.
     pub async fn remove_gateway(&self, session: GatewaySession) -> Result<()> {
         let renewal_count = GatewayRecord::REMOVED_RENEWAL_COUNT;
         self.propose_to_cluster(RenewLease {

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use clast_raft::{GroupId, LeadershipId, Reply, RequestKind};
-use clast_rpc::FormatVersion;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -74,9 +73,6 @@ impl<T: Transport> MetadataClient<T> {
         &self,
         shards: impl IntoIterator<Item = u32>,
     ) -> Result<Option<String>> {
-        if self.transport.get_active_format() < FormatVersion::V16 {
-            return Ok(None);
-        }
         let recorded = self.query_cluster(ListShardPositions {}).await?;
         self.positions.add_recorded_positions(recorded);
         let mut comparisons =
@@ -111,7 +107,7 @@ impl<T: Transport> MetadataClient<T> {
     ) -> Result<Reply> {
         let group = GroupId::Catalog(shard);
         // A recovery makes its own comparison.
-        if self.is_for_recovery || self.transport.get_active_format() < FormatVersion::V16 {
+        if self.is_for_recovery {
             return Ok(call_group(&self.transport, group, kind, body).await?);
         }
         for _ in 0..MAX_LEADERSHIP_CHANGE_COUNT {

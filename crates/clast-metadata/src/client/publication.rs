@@ -1,7 +1,6 @@
 //! Reserves and publishes the changes of keys.
 
 use clast_planner::ChunkAddress;
-use clast_rpc::FormatVersion;
 
 use super::{MetadataClient, Result, Transport};
 use crate::catalog::confirmations::ConfirmKey;
@@ -55,13 +54,13 @@ impl<T: Transport> MetadataClient<T> {
         state: KeyState,
         insert: ManifestInsert,
     ) -> Result<KeyState> {
-        let count = self.has_confirmations().then_some(state.confirmation_count);
+        let count = Some(state.confirmation_count);
         self.propose_change(state.get_version(), insert, state.exclusion, count)
             .await
     }
 
     /// Returns the latest state of the key `name`. If that has `version`, no revision that was checked
-    /// earlier can be reserved any more. In an earlier format than 17, it only reads the state.
+    /// earlier can be reserved any more.
     pub async fn confirm_key(
         &self,
         name: FileName,
@@ -70,9 +69,7 @@ impl<T: Transport> MetadataClient<T> {
         let state = self.get_key_state(name.clone()).await?;
         // The count rises after this read, even if the command of a concurrent request raises it.
         let count = match &state {
-            Some(state) if state.get_version() == version && self.has_confirmations() => {
-                state.confirmation_count + 1
-            }
+            Some(state) if state.get_version() == version => state.confirmation_count + 1,
             _ => return Ok(state),
         };
         let shard = self.compute_shard(&name.bucket, &name.key);
@@ -80,10 +77,6 @@ impl<T: Transport> MetadataClient<T> {
             .propose_to_shard(shard, ConfirmKey { name, count })
             .await?;
         Ok(Some(self.observe_state(shard, state)))
-    }
-
-    fn has_confirmations(&self) -> bool {
-        self.transport.get_active_format() >= FormatVersion::V17
     }
 
     async fn propose_change(
@@ -109,16 +102,14 @@ impl<T: Transport> MetadataClient<T> {
         self.propose_publication(name, copy, None).await
     }
 
-    /// Like [`Self::publish_key`]. From [`FormatVersion::V18`], it keeps a recorded copy other than that of `state`.
+    /// Like [`Self::publish_key`]. It keeps a recorded copy other than that of `state`.
     pub async fn publish_state(&self, state: &KeyState, copy: StoredCopy) -> Result<KeyState> {
-        let addresses = (self.transport.get_active_format() >= FormatVersion::V18).then(|| {
-            state
-                .copy_chunks
-                .iter()
-                .map(|chunk| chunk.address)
-                .collect()
-        });
-        self.propose_publication(state.manifest.get_name(), copy, addresses)
+        let addresses = state
+            .copy_chunks
+            .iter()
+            .map(|chunk| chunk.address)
+            .collect();
+        self.propose_publication(state.manifest.get_name(), copy, Some(addresses))
             .await
     }
 

@@ -9,7 +9,6 @@ use clast_planner::{
     GatewaySession, Generation, NodeId, RangeSet, SalvagedFile, SlotFileId, Volume, VolumeClass,
     VolumeEpoch, VolumeId, WriteEpoch,
 };
-use clast_rpc::FormatVersion;
 
 use super::{MetadataClient, Result, Transport};
 use crate::cluster::repair::{AbortRepair, BeginRepair, CommitRepair, RecordRepairProgress};
@@ -105,11 +104,10 @@ impl<T: Transport> MetadataClient<T> {
         if volume.is_unreconciled() {
             return Err(Rejection::Conflict.into());
         }
-        let is_fenced = self.transport.get_active_format() >= FormatVersion::V2;
         self.propose_to_cluster(ReleaseRanges {
             volume: volume.id,
             ranges,
-            write_epoch: is_fenced.then(|| volume.current_write_epoch()),
+            write_epoch: Some(volume.current_write_epoch()),
         })
         .await
     }

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use clast_common::task::run_blocking;
 use clast_protocol::record::{Record, get_record_length};
 use clast_protocol::{ChainError, ChainReport, Deliver, Recode, RepairTraffic, RunChain};
-use clast_rpc::{FormatVersion, Identity, Payload};
+use clast_rpc::{Identity, Payload};
 use futures::future::{self, try_join_all};
 use futures::{Stream, TryStreamExt, stream};
 
@@ -30,7 +30,7 @@ use crate::store::RecordScanner;
 /// past [`BATCH_OUTPUT_LENGTH`]. With that record, a batch is still one disk operation.
 const BATCH_LENGTH: u64 = 4608 << 10;
 const BATCH_OUTPUT_LENGTH: u64 = 3 * BATCH_LENGTH;
-/// Nodes of format 2 refuse longer batches, and a traced batch is forwarded by every hop in turn.
+/// A traced batch is forwarded by every hop in turn.
 const SHORT_BATCH_LENGTH: u64 = 1 << 20;
 /// One batch is read, one is sent and combined, and one is written.
 const MAX_CONCURRENT_BATCH_COUNT: usize = 3;
@@ -123,8 +123,7 @@ fn read_batches(
 ) -> impl Stream<Item = Result<Batch, ChainError>> {
     let plan = hop.plan();
     let deadline = Instant::now() + plan.hop_timeout / 2;
-    let is_upgrading = hop.node.client.get_active_format() <= FormatVersion::V2;
-    let batch_length = if is_upgrading || plan.trace.is_some() {
+    let batch_length = if plan.trace.is_some() {
         SHORT_BATCH_LENGTH
     } else {
         BATCH_LENGTH.min(BATCH_OUTPUT_LENGTH / plan.targets.len() as u64)

@@ -58,7 +58,7 @@ async fn a_node_relays_the_activation() {
 }
 
 #[tokio::test]
-async fn a_node_refuses_programs_below_the_previous_release_or_the_active_format() {
+async fn a_node_refuses_programs_below_the_oldest_running_or_the_active_format() {
     const ACCEPTED: u8 = 1;
     const OUTDATED: u8 = 3;
     let fixture = Fixture::start(PLAIN, PLAIN).await;
@@ -70,7 +70,7 @@ async fn a_node_refuses_programs_below_the_previous_release_or_the_active_format
             assert_eq!(answer.await.unwrap(), expected, "{protocol}");
         }
     };
-    assert_min_version(FormatVersion::PREVIOUS_RELEASE).await;
+    assert_min_version(FormatVersion::OLDEST_RUNNING).await;
     let activation = sign_activation(&fixture.gateway, FormatVersion::LATEST);
     let format = fixture.node.active_format();
     format.apply_activation(activation).unwrap();

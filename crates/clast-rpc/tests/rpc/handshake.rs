@@ -149,12 +149,13 @@ async fn server_refuses_a_missing_or_foreign_certificate_and_an_unknown_version(
                 .unwrap(),
         )
     });
-    run_raw_handshake(&fixture.peer, &valid, Some(&valid), "clast/2")
+    let current_protocol = format!("clast/{}", clast_rpc::FormatVersion::LATEST);
+    run_raw_handshake(&fixture.peer, &valid, Some(&valid), &current_protocol)
         .await
         .unwrap();
     for (presented, protocol, expected) in [
-        (None, "clast/2", "CertificateRequired"),
-        (Some(foreign.as_str()), "clast/2", "UnknownCA"),
+        (None, current_protocol.as_str(), "CertificateRequired"),
+        (Some(foreign.as_str()), &current_protocol, "UnknownCA"),
         (Some(valid.as_str()), "clast/999", "NoApplicationProtocol"),
     ] {
         let error = run_raw_handshake(&fixture.peer, &valid, presented, protocol)

@@ -113,6 +113,7 @@ impl Cluster {
             });
         let nodes = try_join_all(nodes).await?;
         let bundle = authority.issue(Role::Gateway, "loader", "site-0")?;
+        clast_runtime::cluster::activate_format(&bundle, clast_rpc::FormatVersion::LATEST)?;
         let raft = RaftClient::new(Client::new(&bundle, transport), &bundle, vec![seed], None);
         wait_until("every group has a leader", async || {
             let groups = raft.describe_groups().await;

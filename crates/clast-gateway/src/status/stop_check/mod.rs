@@ -15,8 +15,8 @@ use clast_common::task::run_blocking;
 use clast_maintenance::clock::find_skewed_gateways;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{Membership, Node, Topology};
-use clast_protocol::{DISK_PROBE_TIMEOUT, Probe, ProbeDisks};
-use clast_rpc::{CallError, Payload, TransportError};
+use clast_protocol::{DISK_PROBE_TIMEOUT, ProbeDisks};
+use clast_rpc::Payload;
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use clast_runtime::names::format_names;
 use futures::StreamExt;
@@ -238,18 +238,10 @@ async fn probe_node(cluster: &ClusterHandle, node: &Node) -> ProbeResult {
         return Err("down");
     }
     let (rpc, peer) = (&cluster.rpc, &get_peer(node));
-    let result = match rpc
+    match rpc
         .call(peer, &ProbeDisks, Payload::empty(), PROBE_TIMEOUT)
         .await
     {
-        // A node of the previous release cannot probe its disks, and its upgrade needs this check.
-        Err(CallError::NotSent(TransportError::Rejected(_))) => {
-            rpc.call(peer, &Probe, Payload::empty(), PROBE_TIMEOUT)
-                .await
-        }
-        result => result,
-    };
-    match result {
         Ok((report, _)) if report.ready => Ok(report
             .lost_slots
             .into_iter()
