@@ -84,6 +84,10 @@ def restart_processes(cluster: Cluster, names: list[str]) -> None:
         cluster.run_dev_command("start", name)
 
 
+def list_layouts(cluster: Cluster) -> set[str]:
+    return {volume["layout"] for volume in cluster.get_report("volume", "list")}
+
+
 def read_directory_formats(cluster: Cluster) -> dict[str, int]:
     formats = {}
     for node in cluster.description["nodes"]:
@@ -171,6 +175,12 @@ def test_rolling_upgrade_under_load_activates_after_the_last_process(
             lambda: set(read_directory_formats(new_cluster).values()) == {latest_format},
             "every directory has the latest format version",
         )
+        wait_for_writes()
+
+        # The cluster keeps its layout until the operator changes it.
+        assert list_layouts(new_cluster) == {"groups"}
+        new_cluster.get_report("cluster", "set", "--layout", "grid")
+        wait_until(lambda: "grid" in list_layouts(new_cluster), "a volume has a grid")
         wait_for_writes()
 
     client = new_cluster.create_client()

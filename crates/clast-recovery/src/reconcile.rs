@@ -319,7 +319,7 @@ impl Evidence {
                     .iter()
                     .map(|choice| Some(&choice.as_ref()?.file.row[..])),
             );
-            let suspects = match complete_matrix(self.profile.group_layout(), base, &rows) {
+            let suspects = match complete_matrix(self.layout, base, &rows) {
                 Ok(matrix) => return matrix,
                 Err(suspects) => suspects,
             };

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use clast_codec::Profile;
+use clast_codec::{LayoutKind, Profile};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -46,6 +46,20 @@ pub struct Outcome {
 }
 
 impl Schedule {
+    pub(super) fn has_fresh_repairs(&self) -> bool {
+        self.seed % 3 == 2
+    }
+
+    /// Returns the layout of new volumes before and after the large files are stored.
+    pub(super) fn get_layouts(&self) -> [LayoutKind; 2] {
+        match self.seed % 4 {
+            _ if self.has_fresh_repairs() => [LayoutKind::Groups; 2],
+            0 => [LayoutKind::Groups, LayoutKind::Grid],
+            1 => [LayoutKind::Groups; 2],
+            _ => [LayoutKind::Grid; 2],
+        }
+    }
+
     /// Runs the schedule up to its first violation. Blocks.
     pub fn run_rounds(&self) -> anyhow::Result<Outcome> {
         // The clients run on the worker threads, so faults may block this one.
@@ -93,6 +107,10 @@ impl Testbed {
         let mut clients = self.workload.spawn_clients(&mut rng);
         self.spawn_retention_check(&mut clients);
         self.store_large_files(&mut rng).await?;
+        let [first_layout, layout] = schedule.get_layouts();
+        if layout != first_layout {
+            (self.cluster).run_command(&["cluster", "set", "--layout", layout.name()]);
+        }
         self.run_workload(Duration::from_secs(2)).await?;
         self.wait_until_healthy().await?;
         for round in &schedule.rounds {

@@ -69,7 +69,7 @@ pub(super) struct Testbed {
 
 impl Testbed {
     pub async fn start(schedule: &Schedule) -> anyhow::Result<Self> {
-        // Both layouts can still place a volume without one site, or without `tolerance` nodes.
+        // Both clusters can still place a volume without one site, or without `tolerance` nodes.
         let (profile_name, node_count, site_count, volume_size) = match schedule.profile {
             Profile::SMALL => ("small", 16, 4, 4 << 20),
             _ => ("default", 60, 6, 32 << 20),
@@ -102,13 +102,14 @@ impl Testbed {
         let options = format!(
             "--profile {profile_name} --nodes {node_count} --sites {site_count} --gateways {GATEWAY_COUNT} \
              --volume-size {volume_size} --repair-delay 1s --site-outage-delay 4s \
-             --cache-size {} --repair-mode {}",
+             --cache-size {} --repair-mode {} --layout {}",
             if schedule.seed % 5 == 4 { "16MiB" } else { "0" },
-            if schedule.seed % 3 == 2 {
+            if schedule.has_fresh_repairs() {
                 "fresh"
             } else {
                 "systematic"
             },
+            schedule.get_layouts()[0],
         );
         cluster.create_processes(&Vec::from_iter(options.split(' ')));
         let create_client = |index| {

@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_codec::Profile;
+use clast_codec::{LayoutKind, Profile};
 use clast_common::task::start_task;
 use clast_metadata::{ChunkRef, ClusterView, LengthAdvance};
 use clast_planner::capacity::accepts_data;
@@ -61,6 +61,8 @@ pub(super) enum VolumeError {
     Sealed,
     #[error("the tag key was rotated")]
     KeyRotated,
+    #[error("the setting `layout` was changed")]
+    LayoutChanged,
     #[error(transparent)]
     Commit(WriteError),
 }
@@ -130,6 +132,8 @@ pub(super) struct VolumeTask {
     /// The offsets that may have reached a holder, but that no proposed length covers.
     unproposed_range: Range<u64>,
     last_copy_offset: Option<u64>,
+    /// The cluster's setting when the volume was opened.
+    layout_setting: Option<LayoutKind>,
 }
 
 impl VolumeTask {
@@ -152,6 +156,7 @@ impl VolumeTask {
             abandoned_chunks,
             unproposed_range: handle.next_offset..handle.next_offset,
             last_copy_offset: None,
+            layout_setting: cluster.get_view().settings().layout,
             appender: Arc::new(appender),
             queue: receiver,
             stripes: VecDeque::new(),
@@ -312,6 +317,9 @@ impl VolumeTask {
         }
         if !view.security().has_current_tag_key(opened.id) {
             return Err(VolumeError::KeyRotated);
+        }
+        if view.settings().layout != self.layout_setting {
+            return Err(VolumeError::LayoutChanged);
         }
         let mut holders = (opened.iter_nodes()).filter_map(|node| view.topology().get_node(node));
         match holders.find(|holder| !accepts_data(holder)) {
