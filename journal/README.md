@@ -88,6 +88,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Failure detection: committed votes, and leases counted in renewals](failure-detection.md)
 - [Repair: chains, fencing and failure handling](repair.md)
 - [The last hop drives a recode chain](recode-chain.md)
+- [Placement and repair on the grid](grid-repair.md)
 - [The cost of repair](repair-speed.md)
 - [Repair yields to reads](repair-pacing.md)
 - [Repair without a pacer](repair-concurrency.md)

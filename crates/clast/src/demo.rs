@@ -1,19 +1,22 @@
 //! `clast demo`: store, lose, read and repair one file on a temporary cluster.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
-use clast_client::Client;
+use clast_client::{Client, ClusterFile, Request};
 use clast_codec::Profile;
 use clast_gateway::status::{StatusReport, VolumeReport};
 use clast_load::Content;
 use clast_maintenance::membership::{SettingsReport, SettingsUpdate};
+use http::Method;
 use rustix::process::Signal;
 use tempfile::TempDir;
 
 use crate::dev::{DevCluster, UpOptions};
 use crate::object_url::ObjectUrl;
+use crate::profile::select_layout;
 use crate::repair_summary::measure_repair;
 
 const FILE_SIZE: ByteSize = ByteSize::mib(64);
@@ -36,12 +39,32 @@ impl Drop for TemporaryCluster {
     }
 }
 
+/// Returns the bytes that the recode chains of all gateways have delivered, by their number of helpers.
+async fn fetch_bytes_by_helper_count(file: &ClusterFile) -> anyhow::Result<BTreeMap<usize, u64>> {
+    let mut totals = BTreeMap::new();
+    for gateway in &file.gateways {
+        let client = Client::new(file.get_client_config(&gateway.admin_endpoint))?;
+        let response = client
+            .send_request(&Request::new(Method::GET, "/metrics/gateway"))
+            .await?;
+        let samples = str::from_utf8(response.body())?.lines().filter_map(|line| {
+            line.strip_prefix("clast_repair_chain_bytes_total{helpers=\"")?
+                .split_once("\"} ")
+        });
+        for (helper_count, byte_count) in samples {
+            *totals.entry(helper_count.parse()?).or_default() += byte_count.parse::<u64>()?;
+        }
+    }
+    Ok(totals)
+}
+
 pub async fn run_demo() -> anyhow::Result<()> {
     let profile = Profile::DEFAULT;
     let directory = TempDir::with_prefix("clast-demo-")?;
     let options = UpOptions {
         port: Some(0),
         cache_size: Some(ByteSize(0)),
+        site_outage_delay: Some(Duration::from_secs(5).into()),
         ..UpOptions::default()
     };
     let cluster = DevCluster::open_or_create(directory.path(), &options)?;
@@ -71,22 +94,25 @@ pub async fn run_demo() -> anyhow::Result<()> {
     client
         .put_object(&url.bucket, &url.key, content.clone())
         .await?;
+
+    let volume_path = format!("volumes/{}", url.fetch_stat(&client).await?.volumes[0]);
+    let volume: VolumeReport = client.get_report(&volume_path, &[]).await?;
+    let layout = select_layout(profile, Some(volume.layout))?;
     println!(
         "Stored {FILE_SIZE} at {url}, as coded fragments on {} nodes.",
-        profile.group_layout().slot_count()
+        layout.slot_count()
     );
-    let volume_path = format!("volumes/{}", url.fetch_stat(&client).await?.volumes[0]);
 
-    // Losses go round the groups; the last group keeps a spare node in its site for the single loss.
-    let get_slot_index = |loss_index| {
-        loss_index % profile.group_count() * profile.min_group_size()
-            + loss_index / profile.group_count()
-    };
-    for slot_indices in [
-        (0..profile.tolerance()).map(get_slot_index).collect(),
-        vec![profile.group_layout().slot_count() - 1],
+    let last_group = layout.group_slots(layout.group_count() - 1);
+    let random_slots =
+        rand::seq::index::sample(&mut rand::rng(), layout.slot_count(), profile.tolerance());
+    for (location, slot_indices) in [
+        ("in one site", vec![last_group.end - 1]),
+        ("in one site", last_group.take(3).collect()),
+        ("at random", random_slots.into_vec()),
     ] {
         let before: StatusReport = client.get_report("status", &[]).await?;
+        let previous_bytes = fetch_bytes_by_helper_count(&file).await?;
         let volume: VolumeReport = client.get_report(&volume_path, &[]).await?;
         let names: Vec<_> = slot_indices
             .iter()
@@ -95,7 +121,7 @@ pub async fn run_demo() -> anyhow::Result<()> {
         cluster.stop_processes(&names, Signal::KILL)?;
         let kill_time = Instant::now();
         println!(
-            "\nKilled {} of its holders: {}.",
+            "\nKilled {} of its holders, {location}: {}.",
             names.len(),
             names.join(", ")
         );
@@ -115,8 +141,19 @@ pub async fn run_demo() -> anyhow::Result<()> {
             .context("repair did not complete")?;
         println!(
             "  All {} slots are active again. {summary}",
-            profile.group_layout().slot_count()
+            layout.slot_count()
         );
+        for (helper_count, total_bytes) in fetch_bytes_by_helper_count(&file).await? {
+            let byte_count = total_bytes - previous_bytes.get(&helper_count).unwrap_or(&0);
+            if byte_count > 0 {
+                println!(
+                    "  Recoded {} from {helper_count} helpers.",
+                    ByteSize(byte_count)
+                );
+            }
+        }
+        // They hold no slot any more, and return as spare nodes.
+        cluster.start_processes(&names).await?;
     }
     ensure!(
         client.get_object(&url.bucket, &url.key).await? == content,

@@ -2,6 +2,7 @@
 
 use clast_runtime::metrics::AddMetric;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
@@ -11,6 +12,7 @@ pub(super) struct RepairMetrics {
     pub running_volumes: Gauge,
     pub stuck_volumes: Gauge,
     pub moved_slots: Counter,
+    pub chain_bytes: Family<[(&'static str, usize); 1], Counter>,
     pub throttled_milliseconds: Counter,
     pub commits: Counter,
     pub chain_failures: Counter,
@@ -28,6 +30,10 @@ impl RepairMetrics {
             moved_slots: registry.add_metric(
                 "moved_slots",
                 "Slots moved from a live holder by a drain or for balance",
+            ),
+            chain_bytes: registry.add_metric(
+                "chain_bytes",
+                "Bytes that recode chains delivered, by the number of their helpers",
             ),
             throttled_milliseconds: registry.add_metric(
                 "throttled_milliseconds",

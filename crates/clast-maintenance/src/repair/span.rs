@@ -176,6 +176,11 @@ impl RepairSpan<'_> {
             helper_count: chain.hops.len() as u64,
             ..RepairCounters::default()
         };
+        if !chain.hops.is_empty() {
+            let labels = [("helpers", chain.hops.len())];
+            (self.coordinator.metrics.chain_bytes.get_or_create(&labels))
+                .inc_by(self.get_output_length(chain, report.end));
+        }
         Ok((report.end, duration))
     }
 

@@ -83,7 +83,7 @@ impl From<&Transfer> for Target {
 /// for a critical volume whose certification takes too long. A slot that is only damaged also
 /// keeps its row, because its intact ranges can then be copied.
 ///
-/// About half of a grid's fresh rows are rejected. A grid therefore gets one at most, and no new one
+/// Half or more of a grid's fresh rows are rejected. A grid therefore gets one at most, and no new one
 /// while several slots are unavailable, so that such a repair never waits for the certifier.
 ///
 /// A fresh row depends only on the matrix, the slots and `draw_index`, so volumes with one history

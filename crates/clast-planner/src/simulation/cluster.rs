@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use clast_codec::Matrix;
+use clast_codec::{Layout, Matrix};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -45,6 +45,7 @@ pub(super) struct Cluster {
 impl Cluster {
     pub fn new(
         config: SimulationConfig,
+        layout: Layout,
         matrix: &Arc<Matrix>,
         rng: ChaCha8Rng,
     ) -> Result<Self, PlacementError> {
@@ -60,16 +61,13 @@ impl Cluster {
         }
         for id in (0..config.volume_count.get() as u64).map(VolumeId) {
             let Self { topology, rng, .. } = &mut cluster;
-            let holders = place_volume(
-                config.profile.group_layout(),
-                topology,
-                |_| true,
-                |_| 0,
-                rng,
-            )?;
+            let holders = place_volume(layout, topology, |_| true, |_| 0, rng)?;
             let create_slot = |node| Slot::new(node, Generation::default());
             let slots = holders.into_iter().map(create_slot).collect();
-            cluster.volumes.push(Volume::new(id, matrix.clone(), slots));
+            cluster.volumes.push(Volume {
+                layout: layout.kind(),
+                ..Volume::new(id, matrix.clone(), slots)
+            });
         }
         Ok(cluster)
     }

@@ -13,7 +13,7 @@ mod traffic;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
-use clast_codec::{Profile, certify, search_fatal_loss};
+use clast_codec::{Layout, LayoutKind, Profile, certify, search_fatal_loss};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
@@ -36,6 +36,8 @@ const SAMPLE_INTERVAL_COUNT: usize = 40;
 pub struct SimulationConfig {
     /// The code parameters. The cluster has one site per group.
     pub profile: Profile,
+    /// The layout of the certified strategies. The others have as many slots.
+    pub layout: LayoutKind,
     /// The number of live nodes. An empty node in the same site replaces each lost one.
     pub node_count: usize,
     /// The number of nodes that a site outage destroys.
@@ -50,12 +52,21 @@ pub struct SimulationConfig {
     pub seed: u64,
 }
 
+impl SimulationConfig {
+    fn get_layout(&self) -> Result<Layout, SimulationError> {
+        (self.profile.get_layout(self.layout)).ok_or(SimulationError::NoLayout(self.layout))
+    }
+}
+
 /// The reason why a simulation did not finish.
 #[derive(Debug, thiserror::Error)]
 pub enum SimulationError {
     /// A parameter exceeds its limit.
     #[error("{0} is {1}, but must be at most {2}")]
     TooLarge(&'static str, usize, usize),
+    /// The profile lacks the layout.
+    #[error("the profile has no layout `{0}`")]
+    NoLayout(LayoutKind),
     /// The cluster is too small for the profile.
     #[error(transparent)]
     Placement(#[from] PlacementError),
@@ -64,7 +75,7 @@ pub enum SimulationError {
     Unrepairable(#[from] UnrepairableRange),
 }
 
-/// Simulates each of [`Strategy::ALL`] on its own thread.
+/// Simulates each of [`Strategy::ALL`] that the layout supports, on its own thread.
 pub fn run_simulation(config: SimulationConfig) -> Result<SimulationReport, SimulationError> {
     for (name, value, limit) in [
         ("node_count", config.node_count, MAX_NODE_COUNT),
@@ -75,8 +86,11 @@ pub fn run_simulation(config: SimulationConfig) -> Result<SimulationReport, Simu
         }
     }
     let strategies = std::thread::scope(|scope| {
-        Strategy::ALL
-            .map(|strategy| scope.spawn(move || Simulation::new(config, strategy)?.run_to_end()))
+        let strategies =
+            (Strategy::ALL.into_iter()).filter(|strategy| strategy.supports_layout(config.layout));
+        let threads = strategies
+            .map(|strategy| scope.spawn(move || Simulation::new(config, strategy)?.run_to_end()));
+        Vec::from_iter(threads)
             .into_iter()
             .map(|thread| thread.join().expect("a simulation does not panic"))
             .collect::<Result<_, _>>()
@@ -99,10 +113,11 @@ impl Simulation {
         let mut seeds = ChaCha8Rng::seed_from_u64(config.seed);
         let [cluster_rng, mut coding_rng, search_rng] =
             std::array::from_fn(|_| ChaCha8Rng::from_rng(&mut seeds));
-        let matrix = strategy.draw_initial_matrix(config.profile, &mut coding_rng);
+        let layout = config.get_layout()?;
+        let matrix = strategy.draw_initial_matrix(layout, &mut coding_rng);
         Ok(Self {
             config,
-            cluster: Cluster::new(config, &Arc::new(matrix), cluster_rng)?,
+            cluster: Cluster::new(config, layout, &Arc::new(matrix), cluster_rng)?,
             coding_rng,
             search_rng,
             report: StrategyReport::new(strategy, config.volume_count.get()),
@@ -150,10 +165,10 @@ impl Simulation {
         if let Some(counts) = &mut report.certification {
             counts.rejected_draw_count += outcome.rejected_draw_count;
             // Repair relies on `certify_update`. The complete search checks that shortcut.
-            if outcome.matrix != *task.volume.matrix {
+            for matrix in &outcome.new_matrices {
                 counts.new_matrix_count += 1;
                 counts.certified_count +=
-                    u64::from(certify(profile.group_layout(), &outcome.matrix).is_ok());
+                    u64::from(certify(task.volume.get_layout(profile), matrix).is_ok());
             }
         }
         (self.cluster).commit_repair(volume_index, &newcomers, outcome.matrix);

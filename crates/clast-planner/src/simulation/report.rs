@@ -12,7 +12,7 @@ use super::{SimulationConfig, Strategy};
 pub struct SimulationReport {
     /// The parameters.
     pub config: SimulationConfig,
-    /// One entry for each of [`Strategy::ALL`].
+    /// One entry for each of [`Strategy::ALL`] that the layout supports.
     pub strategies: Vec<StrategyReport>,
 }
 

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::sync::Arc;
 
 use clast_codec::{
-    Matrix, Profile, certify_update, combine_rows, draw_certified_matrix, draw_combination,
+    Layout, LayoutKind, Matrix, Profile, certify_update, combine_rows, draw_certified_matrix,
+    draw_combination,
 };
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -12,8 +14,8 @@ use serde::Serialize;
 
 use super::{LossClass, Traffic};
 use crate::repair::{
-    Chain, ChainConstraints, ChainPlanner, Newcomer, RepairMode, UnrepairableRange, apply_targets,
-    draw_targets,
+    Chain, ChainConstraints, ChainPlanner, MAX_DRAW_COUNT, Newcomer, RepairMode, UnrepairableRange,
+    apply_targets, draw_targets, select_next_slots,
 };
 use crate::{NodeId, SiteId, Topology, Volume};
 
@@ -55,17 +57,26 @@ impl Strategy {
         Self::ReedSolomon { is_chained: true },
     ];
 
+    /// A cluster that draws every row afresh opens no grid.
+    pub(super) fn supports_layout(self, layout: LayoutKind) -> bool {
+        layout.is_groups()
+            || self
+                != Self::Certified {
+                    mode: RepairMode::Fresh,
+                }
+    }
+
     /// Whether the matrix is simulated. That of a Reed-Solomon code never changes.
     pub(super) fn has_coefficients(self) -> bool {
         !matches!(self, Self::ReedSolomon { .. })
     }
 
-    pub(super) fn draw_initial_matrix(self, profile: Profile, rng: &mut impl Rng) -> Matrix {
+    pub(super) fn draw_initial_matrix(self, layout: Layout, rng: &mut impl Rng) -> Matrix {
         if let Self::Certified { .. } = self {
-            return draw_certified_matrix(profile.group_layout(), rng);
+            return draw_certified_matrix(layout, rng);
         }
-        let mut matrix = Matrix::zero(profile.group_layout().slot_count(), profile.symbol_count());
-        (0..profile.group_layout().slot_count()).for_each(|slot| rng.fill(matrix.row_mut(slot)));
+        let mut matrix = Matrix::zero(layout.slot_count(), layout.symbol_count());
+        (0..layout.slot_count()).for_each(|slot| rng.fill(matrix.row_mut(slot)));
         matrix
     }
 }
@@ -92,18 +103,24 @@ pub(super) struct RepairTask<'a> {
 
 pub(super) struct RepairOutcome {
     pub matrix: Matrix,
+    /// The results of those commits of a certified repair that changed a row.
+    pub new_matrices: Vec<Matrix>,
     pub traffic: Traffic,
     pub rejected_draw_count: u64,
     helpers: BTreeSet<NodeId>,
 }
 
+impl RepairOutcome {
+    fn record_read(&mut self, helper: NodeId) {
+        self.helpers.insert(helper);
+        self.traffic.read_fragment_count += 1;
+    }
+}
+
 impl RepairTask<'_> {
     pub fn classify_loss(&self) -> LossClass {
-        let get_group = |newcomer: &Newcomer| {
-            self.profile
-                .group_layout()
-                .group_of(newcomer.slot.as_usize())
-        };
+        let layout = self.volume.get_layout(self.profile);
+        let get_group = |newcomer: &Newcomer| layout.group_of(newcomer.slot.as_usize());
         let group_count = BTreeSet::from_iter(self.newcomers.iter().map(get_group)).len();
         match self.newcomers.len() {
             1 => LossClass::Single,
@@ -124,6 +141,7 @@ impl RepairTask<'_> {
     ) -> Result<RepairOutcome, UnrepairableRange> {
         let mut outcome = RepairOutcome {
             matrix: Matrix::clone(&self.volume.matrix),
+            new_matrices: Vec::new(),
             traffic: Traffic {
                 repair_count: 1,
                 restored_fragment_count: self.newcomers.len(),
@@ -133,7 +151,7 @@ impl RepairTask<'_> {
             helpers: BTreeSet::new(),
         };
         match strategy {
-            Strategy::Certified { mode } => self.recode_certified(mode, &mut outcome)?,
+            Strategy::Certified { mode } => self.recode_in_commits(mode, &mut outcome)?,
             Strategy::Blind { helper_count } => {
                 self.recode_blindly(helper_count, rng, &mut outcome)
             }
@@ -143,6 +161,42 @@ impl RepairTask<'_> {
         }
         outcome.traffic.helper_count = outcome.helpers.len();
         Ok(outcome)
+    }
+
+    fn recode_in_commits(
+        &self,
+        mode: RepairMode,
+        outcome: &mut RepairOutcome,
+    ) -> Result<(), UnrepairableRange> {
+        let (mut volume, mut remaining) = (self.volume.clone(), self.newcomers.to_vec());
+        // An empty volume would be repaired in one commit.
+        volume.committed_length = 1;
+        while !remaining.is_empty() {
+            let slots = Vec::from_iter(remaining.iter().map(|newcomer| newcomer.slot));
+            let slots = select_next_slots(
+                volume.get_layout(self.profile),
+                self.topology,
+                &volume,
+                &slots,
+            );
+            let newcomers = &Vec::from_iter(
+                remaining.extract_if(.., |newcomer| slots.contains(&newcomer.slot)),
+            );
+            RepairTask {
+                volume: &volume,
+                newcomers,
+                ..*self
+            }
+            .recode_certified(mode, outcome)?;
+            for newcomer in newcomers {
+                volume.slots[newcomer.slot.as_usize()].node = newcomer.node;
+            }
+            if outcome.matrix != *volume.matrix {
+                outcome.new_matrices.push(outcome.matrix.clone());
+                volume.matrix = Arc::new(outcome.matrix.clone());
+            }
+        }
+        Ok(())
     }
 
     fn recode_certified(
@@ -156,16 +210,18 @@ impl RepairTask<'_> {
             volume,
             newcomers,
         } = *self;
-        let targets = loop {
-            let draw_index = outcome.rejected_draw_count;
-            let targets =
-                draw_targets(profile, topology, volume, newcomers, Some(mode), draw_index);
-            let updated = apply_targets(&volume.matrix, &targets);
-            if certify_update(profile.group_layout(), &volume.matrix, &updated).is_ok() {
-                break targets;
-            }
-            outcome.rejected_draw_count += 1;
-        };
+        let draw =
+            |mode, draw_index| draw_targets(profile, topology, volume, newcomers, mode, draw_index);
+        let targets = (0..MAX_DRAW_COUNT)
+            .map(|draw_index| draw(Some(mode), draw_index))
+            .find(|targets| {
+                let updated = apply_targets(&volume.matrix, targets);
+                let is_certified =
+                    certify_update(volume.get_layout(profile), &volume.matrix, &updated).is_ok();
+                outcome.rejected_draw_count += u64::from(!is_certified);
+                is_certified
+            })
+            .unwrap_or_else(|| draw(None, 0));
         let planner = ChainPlanner {
             profile,
             topology,
@@ -176,9 +232,10 @@ impl RepairTask<'_> {
             for (target, row) in chain.targets.iter().zip(chain.compute_rows(&volume.matrix)) {
                 outcome.matrix.set_row(target.slot.as_usize(), &row);
             }
-            outcome
-                .helpers
-                .extend(chain.hops.iter().map(|hop| hop.node));
+            chain
+                .hops
+                .iter()
+                .for_each(|hop| outcome.record_read(hop.node));
             outcome.traffic.transferred_fragment_count += chain.count_transferred_fragments();
             outcome.traffic.cross_site_fragment_count += chain.count_cross_site_fragments(topology);
         }
@@ -193,7 +250,7 @@ impl RepairTask<'_> {
             let mut rows = vec![&zero_row[..]];
             for &(slot, helper) in survivors.choose_multiple(rng, helper_count) {
                 rows.push(self.volume.matrix.row(slot));
-                outcome.helpers.insert(helper);
+                outcome.record_read(helper);
                 self.count_transfer(helper, newcomer.node, &mut outcome.traffic);
             }
             let row = draw_combination(&rows, rng);
@@ -210,7 +267,7 @@ impl RepairTask<'_> {
             }
             let mut receiver = node;
             for helper in self.choose_mds_helpers(node) {
-                outcome.helpers.insert(helper);
+                outcome.record_read(helper);
                 self.count_transfer(helper, receiver, &mut outcome.traffic);
                 receiver = if is_chained { helper } else { node };
             }

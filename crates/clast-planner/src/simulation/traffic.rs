@@ -23,6 +23,8 @@ pub struct Traffic {
     pub repair_count: usize,
     /// The distinct helpers of each repair, summed.
     pub helper_count: usize,
+    /// The number of fragments that helpers read from their disks.
+    pub read_fragment_count: usize,
     /// The number of fragments stored on newcomers.
     pub restored_fragment_count: usize,
     /// The number of fragments sent between nodes.
@@ -35,6 +37,7 @@ impl AddAssign for Traffic {
     fn add_assign(&mut self, other: Self) {
         self.repair_count += other.repair_count;
         self.helper_count += other.helper_count;
+        self.read_fragment_count += other.read_fragment_count;
         self.restored_fragment_count += other.restored_fragment_count;
         self.transferred_fragment_count += other.transferred_fragment_count;
         self.cross_site_fragment_count += other.cross_site_fragment_count;

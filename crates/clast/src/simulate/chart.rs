@@ -71,9 +71,10 @@ impl Display for Chart<'_> {
 impl Chart<'_> {
     fn iter_series(&self) -> impl Iterator<Item = (&StrategyReport, &str)> {
         let reports = self.0.strategies.iter();
-        reports
-            .filter(|report| !report.samples.is_empty())
-            .zip(LINE_STYLES)
+        let reports = reports.filter(|report| !report.samples.is_empty());
+        // The first style is the background of a second certified strategy.
+        let unused_count = LINE_STYLES.len() - reports.clone().count();
+        reports.zip(LINE_STYLES.into_iter().skip(unused_count))
     }
 
     fn draw_panel(&self, output: &mut Formatter<'_>, panel: &Panel) -> fmt::Result {

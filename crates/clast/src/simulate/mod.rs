@@ -8,11 +8,11 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Args;
-use clast_codec::Profile;
+use clast_codec::{LayoutKind, Profile};
 use clast_planner::simulation::{SimulationConfig, run_simulation};
 
 use crate::output::OutputArguments;
-use crate::profile::parse_profile;
+use crate::profile::{parse_profile, select_layout};
 
 #[derive(Args)]
 pub struct SimulateArguments {
@@ -34,6 +34,9 @@ pub struct SimulateArguments {
     /// `default`, `small` or SYMBOLS,GROUPS,GROUP_SIZE,TOLERANCE,CHUNK_SIZE
     #[arg(long, default_value = "default", value_parser = parse_profile)]
     profile: Profile,
+    /// `grid` or `groups` [default: grid, if the profile has one]
+    #[arg(long)]
+    layout: Option<LayoutKind>,
     /// Seed of all random choices
     #[arg(long, default_value = "1")]
     seed: u64,
@@ -48,6 +51,7 @@ impl SimulateArguments {
     pub fn run(self) -> anyhow::Result<()> {
         let report = run_simulation(SimulationConfig {
             profile: self.profile,
+            layout: select_layout(self.profile, self.layout)?.kind(),
             node_count: self.nodes,
             outage_node_count: self.outage_nodes,
             volume_count: self.volumes,

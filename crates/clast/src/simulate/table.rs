@@ -12,20 +12,21 @@ impl Report for SimulationReport {
         writeln!(
             output,
             "{} node losses in {} failures on {} nodes. Each of {} volumes had at least {} slots \
-             repaired, up to {} at once.\n",
+             repaired, up to {} at once. The layout is {}.\n",
             first.node_loss_count,
             first.event_count,
             config.node_count,
             config.volume_count,
             config.repair_count,
-            first.max_lost_slot_count
+            first.max_lost_slot_count,
+            config.layout
         )?;
         write_durability(output, &self.strategies)?;
         writeln!(
             output,
             "\nData is lost below rank {}. A certified matrix provably survives any {} losses.\n\
              The search for a fatal loss is randomized, so a smaller one may exist.\n\
-             Traffic is in bytes per byte restored.",
+             Disk reads and traffic are in bytes per byte restored.",
             config.profile.symbol_count(),
             config.profile.tolerance()
         )?;
@@ -71,7 +72,7 @@ fn write_traffic(
     let totals = reports[0].traffic[&class];
     writeln!(
         output,
-        "\n{title} ({} repairs, {} slots)\nSTRATEGY\tHELPERS PER REPAIR\tTRAFFIC\tBETWEEN SITES",
+        "\n{title} ({} repairs, {} slots)\nSTRATEGY\tHELPERS PER REPAIR\tDISK READS\tTRAFFIC\tBETWEEN SITES",
         totals.repair_count, totals.restored_fragment_count
     )?;
     for report in reports {
@@ -79,9 +80,10 @@ fn write_traffic(
         let restored_count = traffic.restored_fragment_count as f64;
         writeln!(
             output,
-            "{}\t{:.1}\t{:.2}\t{:.2}",
+            "{}\t{:.1}\t{:.2}\t{:.2}\t{:.2}",
             report.strategy,
             traffic.helper_count as f64 / traffic.repair_count as f64,
+            traffic.read_fragment_count as f64 / restored_count,
             traffic.transferred_fragment_count as f64 / restored_count,
             traffic.cross_site_fragment_count as f64 / restored_count
         )?;

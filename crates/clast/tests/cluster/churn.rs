@@ -35,7 +35,7 @@ struct Scale {
     replacement_count: usize,
     initial_object_count: usize,
     write_interval: Duration,
-    /// The most bytes on disk per byte of file data.
+    /// The most bytes on disk per byte of file data, in the layout with the fewest slots.
     max_disk_ratio: f64,
     /// The growth of all nodes in a run that ends before the memtables of the Raft replicas are full.
     warm_up_mib: u64,
@@ -279,9 +279,11 @@ async fn run_churn(repair_mode: &str) {
     }
     write_permits.close();
     let object_count = load.await.unwrap();
+    let volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
+    let slot_ratio = volumes[0].slots.len() as f64 / scale.profile.min_slot_count() as f64;
     wait_until_converged(
         &cluster,
-        scale.max_disk_ratio,
+        scale.max_disk_ratio * slot_ratio,
         object_count * scale.generate_object(0).len(),
     )
     .await;

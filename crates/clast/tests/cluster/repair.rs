@@ -96,6 +96,25 @@ impl Fixture {
             .sum()
     }
 
+    /// Returns the bytes that the chains of all gateways have delivered, by their number of helpers.
+    async fn count_bytes_by_helper_count(&self) -> BTreeMap<usize, u64> {
+        let (file, mut totals) = (self.cluster.load_cluster_file(), BTreeMap::new());
+        for gateway in &file.gateways {
+            let client = Client::new(file.get_client_config(&gateway.admin_endpoint)).unwrap();
+            let request = Request::new(Method::GET, "/metrics/gateway");
+            let response = client.send_request(&request).await.unwrap();
+            for line in str::from_utf8(response.body()).unwrap().lines() {
+                if let Some(sample) = line.strip_prefix("clast_repair_chain_bytes_total{helpers=\"")
+                {
+                    let (helper_count, byte_count) = sample.split_once("\"} ").unwrap();
+                    *totals.entry(helper_count.parse().unwrap()).or_default() +=
+                        byte_count.parse::<u64>().unwrap();
+                }
+            }
+        }
+        totals
+    }
+
     async fn list_volumes(&self) -> Vec<VolumeReport> {
         self.cluster.get_report("volumes", &[]).await
     }
@@ -194,12 +213,13 @@ fn has_unit_row(slot: &SlotReport) -> bool {
 
 async fn verify_single_loss_repair(fixture: &Fixture) {
     // The last slot of a group has a coded row, so at least one fresh row is drawn.
-    let victims = fixture.get_holders([7]).await;
+    let slot_count = fixture.get_longest_volume().await.slots.len();
+    let victims = fixture.get_holders([slot_count - 1]).await;
     let volumes_before = fixture.list_volumes().await;
     fixture.cluster.run_dev("destroy", &victims);
     fixture.cluster.wait_until_repaired().await;
 
-    let (mut lost_bytes, mut lost_slot_count) = (0, 0);
+    let (mut expected_bytes, mut lost_slot_count) = (BTreeMap::new(), 0);
     for (before, after) in volumes_before.iter().zip(fixture.list_volumes().await) {
         for (old, new) in before.slots.iter().zip(&after.slots) {
             let is_lost = victims.contains(&old.node);
@@ -207,55 +227,76 @@ async fn verify_single_loss_repair(fixture: &Fixture) {
             assert_eq!(new.node != old.node, is_lost);
             assert_eq!(
                 new.coefficients != old.coefficients,
-                is_lost && !has_unit_row(old)
+                is_lost && !has_unit_row(old) && old.cross_group.is_none()
             );
-            lost_bytes += u64::from(is_lost) * after.committed_length;
+            if is_lost && after.committed_length > 0 {
+                let group_size = before
+                    .slots
+                    .iter()
+                    .filter(|slot| slot.group == old.group)
+                    .count();
+                *expected_bytes.entry(group_size - 1).or_default() += after.committed_length;
+            }
             lost_slot_count += u64::from(is_lost);
         }
     }
     let repair = fixture.get_status().await.repair;
     println!("one loss: {repair:?}");
-    assert_eq!(repair.restored_bytes, lost_bytes);
+    assert_eq!(repair.restored_bytes, expected_bytes.values().sum::<u64>());
     assert!(
         repair.fresh_slot_count > 0
             && repair.fresh_slot_count + repair.exact_slot_count >= lost_slot_count
     );
-    assert_eq!(repair.helper_count, 7 * repair.chain_count);
+    assert_eq!(fixture.count_bytes_by_helper_count().await, expected_bytes);
     assert_eq!(repair.cross_site_bytes, 0);
-    let ratio = (repair.transferred_bytes + repair.audit_bytes) as f64 / lost_bytes as f64;
+    let read_bytes: u64 = expected_bytes
+        .iter()
+        .map(|(&count, bytes)| count as u64 * bytes)
+        .sum();
+    let ratio = (repair.transferred_bytes + repair.audit_bytes) as f64 / read_bytes as f64;
     assert!(
-        (7.0..=7.5).contains(&ratio),
-        "{ratio} bytes were sent per byte restored"
+        (1.0..=1.07).contains(&ratio),
+        "{ratio} bytes were sent per byte that the helpers read"
     );
 }
 
-#[tokio::test]
-async fn default_profile_recodes_one_loss_within_its_site_and_survives_two_bursts_of_ten() {
-    let fixture =
-        Fixture::store_objects(TestCluster::start(PROGRAM, &COMMON_OPTIONS), 40 << 20).await;
+async fn verify_single_loss_and_two_bursts(layout: &str) {
+    let options = [&COMMON_OPTIONS[..], &["--layout", layout]].concat();
+    let fixture = Fixture::store_objects(TestCluster::start(PROGRAM, &options), 40 << 20).await;
     verify_single_loss_repair(&fixture).await;
     fixture.verify_objects().await;
 
-    // One whole group, and two slots of another.
+    // One whole group, and the rest from another.
     let volume = fixture.get_longest_volume().await;
+    assert_eq!(volume.layout.name(), layout);
     fixture
         .cluster
         .run_dev("destroy", &fixture.get_holders(0..10).await);
-    for (slot, count) in [(0, "8"), (8, "2")] {
+    for slots in volume.slots[..10].chunk_by(|left, right| left.site == right.site) {
         fixture.cluster.run_dev(
             "add",
-            &["--site", &volume.slots[slot].site, "--count", count],
+            &[
+                "--site",
+                &slots[0].site,
+                "--count",
+                &slots.len().to_string(),
+            ],
         );
     }
     fixture.cluster.wait_until_repaired().await;
     fixture.wait_until_voters_are_replaced().await;
     println!("eleven losses: {:?}", fixture.get_status().await.repair);
 
-    // Only 28 original slots of the longest volume remain, so its reads need recoded ones.
+    // Under 32 original slots of the longest volume remain, so its reads need recoded ones.
     fixture
         .cluster
         .run_dev("kill", &fixture.get_holders(16..26).await);
     fixture.verify_objects().await;
+}
+
+#[tokio::test]
+async fn default_profile_recodes_one_loss_within_its_site_and_survives_two_bursts_of_ten() {
+    verify_single_loss_and_two_bursts("groups").await;
 }
 
 #[tokio::test]

@@ -255,6 +255,19 @@ fn only_a_single_loss_outside_the_cross_groups_gets_a_fresh_row() {
 }
 
 #[test]
+fn every_slot_outside_the_cross_groups_has_a_certified_draw() {
+    for slot in [7, 8, 16, 17, 25, 33, 41, 49] {
+        let mut cluster = Cluster::with_grid(Profile::DEFAULT, 1);
+        cluster.fail_holders([slot]);
+        let is_certified = |draw_index| {
+            let updated = apply_targets(&GRID_MATRIX, &cluster.draw_next_targets(draw_index));
+            certify_update(get_grid(Profile::DEFAULT), &GRID_MATRIX, &updated).is_ok()
+        };
+        assert!((0..MAX_DRAW_COUNT).any(is_certified), "slot {slot}");
+    }
+}
+
+#[test]
 fn moves_copy_their_slots_except_one_that_gets_a_fresh_row() {
     let mut cluster = Cluster::with_grid(Profile::DEFAULT, 1);
     let newcomers = cluster.assign_slots(&[0, 25, 33].map(SlotIndex));
