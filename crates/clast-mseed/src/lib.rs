@@ -3,6 +3,7 @@
 //! The crate does no I/O. Any input is accepted without a panic, in time linear in its length.
 
 mod assembler;
+mod availability;
 mod blockette;
 mod channel;
 mod convert;
@@ -36,9 +37,12 @@ pub use version::IndexVersion;
 pub use format::{Directory, DirectoryEntry, Extent, FormatError, PREAMBLE_LENGTH};
 
 pub use assembler::{Assembler, BoundaryCheck};
+pub use availability::{
+    AccessRestriction, AvailabilityOptions, AvailabilityRow, AvailableSpan, MAX_SPAN_COUNT,
+};
 pub use channel::Channel;
 pub use convert::{ConversionError, convert_record, convert_to_version2};
 pub use indexer::{Indexer, index_bytes};
-pub use span::{TimeSpan, join_spans, merge_spans};
+pub use span::{MAX_MARGIN_SECONDS, MAX_SAMPLE_DISTANCE, TimeSpan, join_spans, merge_spans};
 pub use time::{Interval, InvalidTime, Time};
 pub use trim::{TrimmedRecords, trim_record};

@@ -9,6 +9,11 @@ use crate::{Interval, Time};
 /// The relative difference up to which two sample rates count as equal, as in libmseed.
 const RATE_TOLERANCE: f64 = 1e-4;
 
+/// The most sample periods between two continuous samples.
+pub const MAX_SAMPLE_DISTANCE: f64 = 1.5;
+/// The longest time between two continuous samples that a query considers at the edge of a window.
+pub const MAX_MARGIN_SECONDS: f64 = MAX_SAMPLE_DISTANCE * 86_400.0;
+
 /// Bounds the search among spans that end at the same time with different rates.
 const MAX_JOIN_CANDIDATES: usize = 16;
 
@@ -35,6 +40,12 @@ impl TimeSpan {
         self.interval
             .end
             .add_seconds(period_count / self.sample_rate)
+    }
+
+    /// Returns how many seconds from this span a continuation of it can be, unless it has no rate.
+    pub fn compute_margin(&self) -> Option<f64> {
+        (self.sample_rate > 0.0)
+            .then(|| MAX_MARGIN_SECONDS.min(MAX_SAMPLE_DISTANCE / self.sample_rate))
     }
 
     /// Returns whether the first sample of `next` directly follows the last sample of this span.

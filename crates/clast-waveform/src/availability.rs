@@ -2,67 +2,50 @@
 
 use std::collections::BTreeMap;
 
-use clast_mseed::{Channel, Interval, Quality, Time, TimeSpan};
-use clast_planner::Timestamp;
+use clast_mseed::{
+    AvailabilityOptions, AvailabilityRow, AvailableSpan, Channel, Interval, MAX_MARGIN_SECONDS,
+    MAX_SPAN_COUNT, Quality, TimeSpan,
+};
+use clast_runtime::compute::run_job;
 use futures::TryStreamExt;
 
-use crate::plan::{MAX_MARGIN_SECONDS, compute_span_margin};
-use crate::search::{ChannelMatch, MAX_SPAN_COUNT, Source};
+use crate::search::{ChannelMatch, Source};
 use crate::sections::ChannelSource;
 use crate::{Search, WaveformError, Waveforms};
 
 /// The estimated memory of a span, with its row and text in the answer.
 const SPAN_BYTES: usize = 384;
+const TOO_MANY_SPANS: WaveformError = WaveformError::TooLarge {
+    limit: MAX_SPAN_COUNT as u64,
+    unit: "time spans",
+};
 /// The seconds around the windows in which every channel's spans are loaded. They suffice down to 0.1 Hz.
 pub(crate) const INITIAL_MARGIN: f64 = 15.0;
 const MARGIN_REDUCTION_FACTOR: f64 = 100.0;
-/// Bounds the search among the spans that start or end at nearly the same time.
-const MAX_NEIGHBOR_COUNT: usize = 64;
 
 /// The margins in seconds of the channels that need more than [`INITIAL_MARGIN`].
 type Margins = BTreeMap<Channel, f64>;
 
-/// Returns equal values for the qualities whose spans continue each other.
-type GetGroup = fn(Quality) -> Option<char>;
-
-/// Samples without a gap in one file, cut to a query's window.
-#[derive(Clone, Copy, Debug)]
-pub struct AvailableSpan {
-    /// The times and the sample rate.
-    pub span: TimeSpan,
-    /// The quality of the records.
-    pub quality: Quality,
-    /// When the file was stored.
-    pub created_at: Timestamp,
-    /// Whether the file's bucket can be read without credentials.
-    pub is_open: bool,
-}
+/// The rows of each channel, by time, quality and sample rate.
+pub type Availability = BTreeMap<Channel, Vec<AvailabilityRow>>;
 
 impl Waveforms {
-    /// Returns the spans that `search` selects. If the caller `merges_qualities`, a span of any quality
-    /// can continue another across the edge of a window.
-    pub async fn find_spans(
+    /// Returns the rows that `search` selects.
+    pub async fn find_availability(
         &self,
         search: &Search,
-        merges_qualities: bool,
-    ) -> Result<BTreeMap<Channel, Vec<AvailableSpan>>, WaveformError> {
-        let get_group: GetGroup = match merges_qualities {
-            true => |_| None,
-            false => |quality| Some(quality.to_code()),
-        };
-        search
-            .permit
-            .run_with_memory(search.is_narrow(), || self.collect_spans(search, get_group))
-            .await
+        options: AvailabilityOptions,
+    ) -> Result<Availability, WaveformError> {
+        let find_rows = || self.find_availability_by_file(search, options);
+        (search.permit.run_with_memory(search.is_narrow(), find_rows)).await
     }
 
-    async fn collect_spans(
+    async fn find_availability_by_file(
         &self,
         search: &Search,
-        get_group: GetGroup,
-    ) -> Result<BTreeMap<Channel, Vec<AvailableSpan>>, WaveformError> {
-        let (mut channels, mut margins) =
-            self.find_channels_with_margins(search, get_group).await?;
+        options: AvailabilityOptions,
+    ) -> Result<Availability, WaveformError> {
+        let (mut channels, mut margins) = self.find_channels_with_margins(search, &options).await?;
         let mut available = self.load_spans(search, &mut channels, &margins).await?;
         let mut has_wider_margin = false;
         for (channel, spans) in &available {
@@ -79,26 +62,29 @@ impl Waveforms {
                 (self.find_channels_within_margins(search, INITIAL_MARGIN, &margins)).await?;
             available = self.load_spans(search, &mut channels, &margins).await?;
         }
-        let mut span_count = 0;
-        for (channel, spans) in &mut available {
-            let found = &channels[channel];
-            extend_to_window_edges(spans, &found.windows, get_group);
-            let clipped = spans.iter().flat_map(|&entry| {
-                (found.clip_span(entry.span)).map(move |span| AvailableSpan { span, ..entry })
-            });
-            *spans = clipped.take(MAX_SPAN_COUNT as usize + 1).collect();
-            span_count += spans.len() as u64;
-            WaveformError::check_limit(span_count, MAX_SPAN_COUNT, "time spans")?;
-            search.permit.reserve_memory(spans.len() * SPAN_BYTES)?;
-        }
-        Ok(available)
+        let permit = search.permit.clone();
+        run_job(move || {
+            let (mut availability, mut row_count) = (Availability::new(), 0);
+            for (channel, spans) in available {
+                let rows = options.build_rows(spans, &channels[&channel].windows);
+                let rows = rows.ok_or(TOO_MANY_SPANS)?;
+                row_count += rows.len();
+                if row_count > MAX_SPAN_COUNT {
+                    return Err(TOO_MANY_SPANS);
+                }
+                permit.reserve_memory(rows.len() * SPAN_BYTES)?;
+                availability.insert(channel, rows);
+            }
+            Ok(availability)
+        })
+        .await
     }
 
     /// Also finds the channels that have a whole window between two files, and their margins.
     async fn find_channels_with_margins(
         &self,
         search: &Search,
-        get_group: GetGroup,
+        options: &AvailabilityOptions,
     ) -> Result<(BTreeMap<Channel, ChannelMatch>, Margins), WaveformError> {
         let mut windows = search.selectors.iter().map(|selector| selector.window);
         let slow_margin = match windows.any(|window| window.get_duration() < MAX_MARGIN_SECONDS) {
@@ -107,7 +93,7 @@ impl Waveforms {
         };
         let channels = self.find_near_channels(search, slow_margin).await?;
         let margins = channels.iter().filter_map(|(channel, found)| {
-            let margin = compute_gap_margin(found, get_group);
+            let margin = compute_gap_margin(found, options);
             (margin > INITIAL_MARGIN).then(|| (channel.clone(), margin))
         });
         let margins = margins.collect();
@@ -174,16 +160,19 @@ impl Waveforms {
                 .filter(|span| found.is_near(span.interval, margin))
                 .map(|&span| AvailableSpan {
                     span,
-                    quality: source.quality,
-                    created_at: source.created_at,
+                    quality: source.quality.to_code(),
+                    updated_at: source.created_at.0,
                     is_open,
+                    omitted_span_count: 0,
                 });
             let output = available.entry(channel.clone()).or_default();
             let previous_count = output.len();
-            output.extend(spans.take(MAX_SPAN_COUNT as usize + 1));
+            output.extend(spans.take(MAX_SPAN_COUNT + 1));
             let added_count = output.len() - previous_count;
-            span_count += added_count as u64;
-            WaveformError::check_limit(span_count, MAX_SPAN_COUNT, "time spans")?;
+            span_count += added_count;
+            if span_count > MAX_SPAN_COUNT {
+                return Err(TOO_MANY_SPANS);
+            }
             search
                 .permit
                 .reserve_memory(added_count * size_of::<AvailableSpan>())
@@ -225,12 +214,13 @@ fn compute_max_gap(source: &Source) -> f64 {
         interval: source.extent,
         sample_rate,
     };
-    compute_span_margin(&span).unwrap_or(0.0)
+    span.compute_margin().unwrap_or(0.0)
 }
 
 /// Returns the longest time between two files of one group that has a whole window of `found`,
 /// and that may be a sample period.
-fn compute_gap_margin(found: &ChannelMatch, get_group: GetGroup) -> f64 {
+fn compute_gap_margin(found: &ChannelMatch, options: &AvailabilityOptions) -> f64 {
+    let get_group = |quality: Quality| options.get_group(quality.to_code());
     let mut sources = Vec::from_iter(&found.sources);
     sources.sort_by_key(|source| (get_group(source.quality), source.extent));
     let mut margin = 0.0_f64;
@@ -260,8 +250,7 @@ fn compute_gap_margin(found: &ChannelMatch, get_group: GetGroup) -> f64 {
 /// Returns the seconds around `windows` in which a span can continue one of `spans`.
 fn compute_edge_margin(spans: &[AvailableSpan], windows: &[Interval]) -> f64 {
     let margins = spans.iter().filter_map(|found| {
-        let (margin, Interval { start, end }) =
-            (compute_span_margin(&found.span)?, found.span.interval);
+        let (margin, Interval { start, end }) = (found.span.compute_margin()?, found.span.interval);
         let is_near_edge = |time| {
             let interval = Interval {
                 start: time,
@@ -273,90 +262,4 @@ fn compute_edge_margin(spans: &[AvailableSpan], windows: &[Interval]) -> f64 {
         (is_near_edge(start) || is_near_edge(end)).then_some(margin)
     });
     margins.fold(0.0, f64::max)
-}
-
-/// Where one of `spans` continues another across an edge of `windows`, extends it to that edge, as if
-/// one file had both.
-fn extend_to_window_edges(
-    spans: &mut Vec<AvailableSpan>,
-    windows: &[Interval],
-    get_group: GetGroup,
-) {
-    let sort_spans = |get_time: fn(Interval) -> Time| {
-        let mut sorted = spans.clone();
-        sorted.sort_by_key(|found| (get_group(found.quality), get_time(found.span.interval)));
-        (sorted, get_time)
-    };
-    let (by_start, by_end) = (
-        sort_spans(|interval| interval.start),
-        sort_spans(|interval| interval.end),
-    );
-    let mut bridges = Vec::new();
-    for found in spans.iter_mut() {
-        let (original, code) = (*found, get_group(found.quality));
-        let list_neighbors = |(sorted, get_time): &(Vec<AvailableSpan>, fn(Interval) -> Time),
-                              min_time| {
-            let index = sorted.partition_point(|other| {
-                (get_group(other.quality), get_time(other.span.interval)) < (code, min_time)
-            });
-            let neighbors = sorted[index..].iter().take(MAX_NEIGHBOR_COUNT);
-            // An answer may omit restricted buckets.
-            let neighbors = neighbors.filter(|other| {
-                get_group(other.quality) == code && (other.is_open || !original.is_open)
-            });
-            Vec::from_iter(neighbors.map(|other| other.span))
-        };
-        let (span, Interval { start, end }) = (original.span, original.span.interval);
-        let Some(margin) = compute_span_margin(&span) else {
-            continue;
-        };
-        // Only a gap with an edge needs an extension.
-        let list_parts =
-            |gap: Interval| gap.intersect_all(windows).filter(move |&part| part != gap);
-        let (earliest, latest) = (start.add_seconds(-margin), end.add_seconds(margin));
-        if list_parts(Interval {
-            start: earliest,
-            end: start,
-        })
-        .next()
-        .is_some()
-            && let Some(previous) = list_neighbors(&by_end, earliest)
-                .iter()
-                .find(|other| other.is_continued_by(&span))
-            && let Some(part) = list_parts(Interval {
-                start: previous.interval.end,
-                end: start,
-            })
-            .find(|part| part.end == start)
-        {
-            found.span.interval.start = part.start;
-        }
-        if list_parts(Interval {
-            start: end,
-            end: latest,
-        })
-        .next()
-        .is_some()
-            && let Some(next) = list_neighbors(&by_start, span.extrapolate_end(0.5))
-                .iter()
-                .find(|other| span.is_continued_by(other))
-        {
-            for interval in list_parts(Interval {
-                start: end,
-                end: next.interval.start,
-            }) {
-                if interval.start == end {
-                    found.span.interval.end = interval.end;
-                } else if interval.end < next.interval.start
-                    && bridges.len() <= MAX_SPAN_COUNT as usize
-                {
-                    bridges.push(AvailableSpan {
-                        span: TimeSpan { interval, ..span },
-                        ..original
-                    });
-                }
-            }
-        }
-    }
-    spans.append(&mut bridges);
 }

@@ -56,7 +56,7 @@ use tokio::sync::{Mutex, Semaphore};
 
 pub use self::admission::QueryPermit;
 pub use self::attachment::{derive_rows, read_directory};
-pub use self::availability::AvailableSpan;
+pub use self::availability::Availability;
 pub use self::indexer::WaveformIndexer;
 pub use self::marks::{BUCKET_PATH_PREFIX, MarkCommand, MarkReport, format_base_path};
 pub use self::merge::{RecordRun, RecordSource, RecordStream};

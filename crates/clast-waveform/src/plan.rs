@@ -3,26 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use clast_mseed::{Block, Channel, IndexVersion, Interval, Quality, TimeSpan, merge_spans};
+use clast_mseed::{
+    Block, Channel, IndexVersion, Interval, MAX_SPAN_COUNT, Quality, TimeSpan, merge_spans,
+};
 use futures::TryStreamExt;
 
 use crate::planned_file::PlannedFile;
 use crate::read_queue::MAX_READ_GAP;
-use crate::search::{ChannelMatch, MAX_SPAN_COUNT};
+use crate::search::ChannelMatch;
 use crate::sections::{ChannelSource, LoadedSections};
 use crate::{QueryPermit, Search, WaveformError, Waveforms};
 
 pub(crate) const MAX_SELECTED_BYTES: u64 = 10 << 30;
 const MAX_BLOCK_COUNT: u64 = 1_000_000;
-/// Consecutive samples of a continuous segment are at most this many periods apart.
-pub(crate) const MAX_SAMPLE_DISTANCE: f64 = 1.5;
-/// Bounds the search around a window, whatever rate a record claims.
-pub(crate) const MAX_MARGIN_SECONDS: f64 = MAX_SAMPLE_DISTANCE * 86_400.0;
-
-/// Returns how many seconds from `span` a continuation of it can be, unless it has no rate.
-pub(crate) fn compute_span_margin(span: &TimeSpan) -> Option<f64> {
-    (span.sample_rate > 0.0).then(|| MAX_MARGIN_SECONDS.min(MAX_SAMPLE_DISTANCE / span.sample_rate))
-}
 
 /// Which of the records in a window are returned, and in which form.
 #[derive(Clone, Copy, Debug)]
@@ -155,7 +148,7 @@ impl Candidates {
         let spans = (self.spans.iter())
             .flat_map(|span| LeapSecond::ALL.map(|leap_second| span.get_span(leap_second)));
         let margins = spans.filter_map(|span| {
-            let margin = compute_span_margin(&span)?;
+            let margin = span.compute_margin()?;
             let Interval { start, end } = span.interval;
             let first_index = found.windows.partition_point(|window| window.end < start);
             let windows = found.windows[first_index..].iter();
@@ -332,7 +325,7 @@ impl Waveforms {
                     &manifest.stripes,
                     ranges.map(|range| range.start..range.end + MAX_READ_GAP),
                 );
-                WaveformError::check_limit(span_count, MAX_SPAN_COUNT, "time spans")?;
+                WaveformError::check_limit(span_count, MAX_SPAN_COUNT as u64, "time spans")?;
                 WaveformError::check_limit(block_count, MAX_BLOCK_COUNT, "byte ranges")?;
                 WaveformError::check_limit(byte_count, MAX_SELECTED_BYTES, "bytes")?;
                 permit.reserve_memory(

@@ -1,7 +1,7 @@
 //! Decides without a catalog whether the rows of one file can alter the answer to a search.
 
 use clast_metadata::SecondaryRow;
-use clast_mseed::{Interval, Time};
+use clast_mseed::{Interval, MAX_MARGIN_SECONDS, MAX_SAMPLE_DISTANCE, Time};
 use clast_rpc::encoding::decode;
 use wildmatch::WildMatch;
 
@@ -9,7 +9,6 @@ use crate::Search;
 use crate::attachment::RowValue;
 use crate::availability::INITIAL_MARGIN;
 use crate::bands::has_slow_band;
-use crate::plan::{MAX_MARGIN_SECONDS, MAX_SAMPLE_DISTANCE};
 
 impl Search {
     /// Returns whether one of `rows` has a selected channel and quality, and is in a window or near enough to

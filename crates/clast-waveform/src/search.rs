@@ -20,8 +20,6 @@ use crate::{QueryPermit, WaveformError, Waveforms};
 const MAX_ROW_COUNT: usize = 200_000;
 /// The estimated memory of a row and its [`Source`].
 const ROW_BYTES: usize = 768;
-/// The most spans that one query may hold in memory.
-pub(crate) const MAX_SPAN_COUNT: u64 = 1_000_000;
 /// The most patterns that a search may add for the channels of slow bands.
 const MAX_SLOW_PATTERN_COUNT: u64 = 200_000;
 /// A narrow search names at most this many stations, without wildcards.

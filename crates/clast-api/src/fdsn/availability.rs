@@ -3,8 +3,8 @@
 use std::cmp::Ordering;
 
 use clast_gateway::Gateway;
-use clast_mseed::{Channel, Interval, join_spans, merge_spans};
-use clast_waveform::{AvailableSpan, Search};
+use clast_mseed::AvailabilityOptions;
+use clast_waveform::Search;
 use s3s::HttpResponse;
 
 use super::create_response;
@@ -33,11 +33,9 @@ const ROW_ORDERS: [(&str, RowOrder); 5] = [
 
 struct Options {
     layout: Layout,
-    /// Spans that overlap, or are at most this many seconds apart, are merged.
-    max_gap: Option<f64>,
+    joining: AvailabilityOptions,
     order: RowOrder,
     limit: usize,
-    includes_restricted: bool,
 }
 
 impl Options {
@@ -63,67 +61,22 @@ impl Options {
                 has_sample_rate: !merges_rate,
                 has_update_time: is_extent || query.take_flags("show", ["latestupdate"])? == [true],
             },
-            max_gap: max_gap
-                .filter(|&gap| gap > 0.0)
-                .or(merges_overlap.then_some(0.0)),
             order: query.take_choice("orderby", &ROW_ORDERS)?,
             limit: query
                 .take_number("limit")?
                 .filter(|&limit| limit > 0)
                 .unwrap_or(usize::MAX),
-            includes_restricted: query.take_boolean("includerestricted")?.unwrap_or(true),
+            joining: AvailabilityOptions {
+                is_extent,
+                merges_qualities: merges_quality,
+                merges_rates: merges_rate,
+                max_gap: max_gap
+                    .filter(|&gap| gap > 0.0)
+                    .or(merges_overlap.then_some(0.0)),
+                includes_restricted: query.take_boolean("includerestricted")?.unwrap_or(true),
+            },
         };
         query.finish().map(|()| options)
-    }
-
-    /// Returns the rows of one channel, by time, quality and sample rate.
-    fn build_rows<'a>(&self, channel: &'a Channel, spans: &mut Vec<AvailableSpan>) -> Vec<Row<'a>> {
-        let get_quality =
-            |found: &AvailableSpan| self.layout.has_quality.then(|| found.quality.to_code());
-        spans.retain(|found| found.is_open || self.includes_restricted);
-        spans.sort_by_key(|found| (get_quality(found), found.span.sample_rate.to_bits()));
-        let groups = spans.chunk_by(|left, right| {
-            get_quality(left) == get_quality(right)
-                && (!self.layout.has_sample_rate || left.span.has_same_rate(&right.span))
-        });
-        let mut rows =
-            Vec::from_iter(groups.flat_map(|group| self.build_group_rows(channel, group)));
-        rows.sort_by_key(|row| row.interval);
-        rows
-    }
-
-    fn build_group_rows<'a>(&self, channel: &'a Channel, group: &[AvailableSpan]) -> Vec<Row<'a>> {
-        let spans = group
-            .iter()
-            .map(|found| (found.span, found.created_at))
-            .collect();
-        let spans = match self.max_gap {
-            Some(max_gap) => merge_spans(spans, max_gap),
-            None => join_spans(spans),
-        };
-        let restriction = match group.iter().filter(|found| found.is_open).count() {
-            0 => "RESTRICTED",
-            open_count if open_count < group.len() => "PARTIAL",
-            _ => "OPEN",
-        };
-        let rows = spans.into_iter().map(|(span, updated_at)| Row {
-            channel,
-            quality: group[0].quality.to_code(),
-            sample_rate: group[0].span.sample_rate,
-            interval: span.interval,
-            updated_at,
-            span_count: 1,
-            restriction,
-        });
-        if !self.layout.is_extent {
-            return rows.collect();
-        }
-        Vec::from_iter(rows.reduce(|extent, row| Row {
-            interval: Interval::extend_to(extent.interval, row.interval),
-            updated_at: extent.updated_at.max(row.updated_at),
-            span_count: extent.span_count + 1,
-            ..extent
-        }))
     }
 }
 
@@ -135,16 +88,15 @@ pub(super) async fn list_availability(
     is_extent: bool,
 ) -> Result<Option<HttpResponse>, FdsnError> {
     let options = Options::parse(query, is_extent)?;
-    let mut channels = gateway
+    let channels = gateway
         .waveforms()
-        .find_spans(search, !options.layout.has_quality)
+        .find_availability(search, options.joining)
         .await?;
     let permit = search.permit.clone();
     let build_response = move || {
         let mut rows = Vec::from_iter(
-            channels
-                .iter_mut()
-                .flat_map(|(channel, spans)| options.build_rows(channel, spans)),
+            (channels.iter())
+                .flat_map(|(channel, rows)| rows.iter().map(|row| Row::new(channel, row))),
         );
         rows.sort_by(options.order);
         rows.truncate(options.limit);

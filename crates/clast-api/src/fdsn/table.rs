@@ -1,6 +1,6 @@
 //! The output formats of fdsnws-availability.
 
-use clast_mseed::{Channel, Interval};
+use clast_mseed::{AccessRestriction, AvailabilityRow, Channel, Interval};
 use clast_planner::Timestamp;
 use serde_json::{Map, Value, json};
 
@@ -25,6 +25,24 @@ pub(super) struct Row<'a> {
     pub updated_at: Timestamp,
     pub span_count: usize,
     pub restriction: &'static str,
+}
+
+impl<'a> Row<'a> {
+    pub fn new(channel: &'a Channel, row: &AvailabilityRow) -> Self {
+        Self {
+            channel,
+            quality: row.quality,
+            sample_rate: row.sample_rate,
+            interval: row.interval,
+            updated_at: Timestamp(row.updated_at),
+            span_count: row.span_count,
+            restriction: match row.restriction {
+                AccessRestriction::Open => "OPEN",
+                AccessRestriction::Partial => "PARTIAL",
+                AccessRestriction::Restricted => "RESTRICTED",
+            },
+        }
+    }
 }
 
 struct Column {
