@@ -67,6 +67,9 @@ pub struct Candidate {
     pub is_up: bool,
     /// False for a draining, removed or quarantined node, which stops being a voter.
     pub is_eligible: bool,
+    /// Whether the node has a maintenance window, in which it is expected to return.
+    #[serde(default)]
+    pub is_in_maintenance: bool,
 }
 
 impl Candidate {
@@ -83,6 +86,7 @@ impl Candidate {
             address,
             is_up: true,
             is_eligible: true,
+            is_in_maintenance: false,
         }
     }
 

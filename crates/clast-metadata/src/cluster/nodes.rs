@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use clast_codec::Profile;
-use clast_planner::{Liveness, Membership, Node, NodeId};
+use clast_planner::{Liveness, Membership, Node, NodeId, Timestamp};
 use clast_raft::{Candidate, ReadView, Transaction};
 use clast_rpc::{FormatVersion, Identity, Role};
 use serde::{Deserialize, Serialize};
@@ -218,6 +218,7 @@ pub(super) fn list_candidates(view: &ReadView) -> Outcome<Vec<Candidate>> {
         address: node.address,
         is_up: node.is_up(),
         is_eligible: is_in_service(&node),
+        is_in_maintenance: node.is_in_maintenance(Timestamp::now()),
         name: node.name,
     };
     Ok(NODES

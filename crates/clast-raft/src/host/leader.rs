@@ -3,6 +3,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use clast_rpc::FormatVersion;
@@ -255,7 +256,10 @@ impl Leader<'_> {
         if let [_, .., new_voters] = metrics.membership_config.get_joint_config().as_slice() {
             return Ok(Some(ChangeMembers::ReplaceAllVoters(new_voters.clone())));
         }
-        let member_states = self.list_member_states(metrics, starter);
+        let mut member_states = self.list_member_states(metrics, starter);
+        let awaits_voter = (self.planner.lock()).postpone_replacements(&mut member_states);
+        let retains_log = awaits_voter && !self.monitor.lacks_space(self.instance.id);
+        (self.instance.retains_log).store(retains_log, Ordering::Relaxed);
         starter.allow_rebuilds(self.monitor.can_rebuild());
         let step = (self.plan_step(&member_states, starter))
             .or_else(|| self.plan_rebuild(&member_states, starter));

@@ -1,6 +1,7 @@
 //! The periodic work of one replica: leader tasks, log compaction, elections, and recovery without a leader.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
@@ -181,8 +182,8 @@ async fn diagnose_failure(replica: &Replica) -> bool {
     true
 }
 
-/// Purges all but `retained_count` applied entries once there are twice as many, unless a reachable
-/// member still needs them or is receiving a snapshot.
+/// Purges all but `retained_count` applied entries once there are twice as many, unless a member
+/// that is reachable or in maintenance still needs them, or is receiving a snapshot.
 async fn compact_log(
     instance: &Instance,
     metrics: &RaftMetrics<TypeConfig>,
@@ -193,8 +194,10 @@ async fn compact_log(
         .next_index()
         .saturating_sub(retained_count + 1);
     let purgeable_count = purge_index.saturating_sub(metrics.purged.next_index());
+    let retains_log = instance.retains_log.load(Ordering::Relaxed);
     let is_needed = metrics.replication.iter().flatten().any(|(id, matched)| {
-        matched.next_index() <= purge_index && !instance.failures.lock().contains_key(id)
+        matched.next_index() <= purge_index
+            && (retains_log || !instance.failures.lock().contains_key(id))
     });
     if purgeable_count
         <= if is_needed {

@@ -309,6 +309,30 @@ fn dead_and_restarted_voters_are_replaced_together() {
 }
 
 #[test]
+fn voters_in_maintenance_are_awaited_while_two_more_may_fail() {
+    for (absent_count, is_up, expected_dead_count) in [(9, false, 1), (10, false, 10), (2, true, 2)]
+    {
+        let (mut member_states, mut candidate_table) = (Vec::new(), build_candidate_table(60));
+        converge_group(GroupId::Cluster, &mut member_states, &mut candidate_table);
+        for (index, state) in member_states[..absent_count].iter_mut().enumerate() {
+            state.health = Health::Dead;
+            let mut candidates = candidate_table.candidates.iter_mut();
+            let node = candidates
+                .find(|node| node.name == state.member.name)
+                .unwrap();
+            (node.is_up, node.is_in_maintenance) = (is_up, index > 0);
+        }
+        let planner = VoterPlanner::new(GroupId::Cluster, VOTER_COUNT, &candidate_table);
+        let awaits_voter = planner.postpone_replacements(&mut member_states);
+        let dead_states = member_states
+            .iter()
+            .filter(|state| state.health == Health::Dead);
+        assert_eq!(dead_states.count(), expected_dead_count);
+        assert_eq!(awaits_voter, expected_dead_count < absent_count);
+    }
+}
+
+#[test]
 fn voters_without_a_replacement_stay_in_the_group() {
     let (mut member_states, mut candidate_table) = (Vec::new(), build_candidate_table(23));
     converge_group(GroupId::Cluster, &mut member_states, &mut candidate_table);

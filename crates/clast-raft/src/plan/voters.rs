@@ -14,13 +14,16 @@ use crate::GroupId;
 use crate::directory::CandidateTable;
 use crate::types::{Member, ReplicaId};
 
+/// Voters in maintenance are awaited only while the group could lose this many more.
+const MIN_MAINTENANCE_MARGIN: usize = 2;
+
 /// How a member has answered the leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
     Responsive,
     /// The node answers, but no longer runs the member's ID.
     Restarted,
-    /// Unreachable for less than the replacement delay.
+    /// Unreachable for less than the replacement delay, or awaited in a maintenance window.
     Unreachable,
     Dead,
 }
@@ -106,6 +109,8 @@ pub(crate) struct VoterPlanner {
     /// Live, eligible nodes.
     candidates: Vec<Member>,
     ineligible_names: HashSet<String>,
+    /// The eligible nodes that have a maintenance window.
+    maintenance_names: HashSet<String>,
     /// The other groups in which each node votes.
     other_groups: HashMap<String, Vec<GroupId>>,
 }
@@ -133,6 +138,9 @@ impl VoterPlanner {
                 .map(|node| node.to_member())
                 .collect(),
             ineligible_names: ineligible.iter().map(|node| node.name.clone()).collect(),
+            maintenance_names: (eligible.iter().filter(|node| node.is_in_maintenance))
+                .map(|node| node.name.clone())
+                .collect(),
             other_groups: other_records
                 .flat_map(|record| {
                     record
@@ -142,6 +150,27 @@ impl VoterPlanner {
                 })
                 .into_group_map(),
         }
+    }
+
+    /// Keeps the dead voters that are down in a maintenance window from being replaced, if the quorum has
+    /// a margin without them. Returns whether the group awaits a voter in maintenance.
+    pub(crate) fn postpone_replacements(&self, member_states: &mut [MemberState]) -> bool {
+        let voters = Vec::from_iter(member_states.iter_mut().filter(|state| state.is_voter));
+        let quorum = voters.len() / 2 + 1;
+        let (responsive, mut absent): (Vec<_>, Vec<_>) =
+            (voters.into_iter()).partition(|state| state.health == Health::Responsive);
+        absent.retain(|state| self.maintenance_names.contains(&state.member.name));
+        // A node that has returned can start a replica, or else it will not by waiting.
+        let has_returned = |state: &MemberState| {
+            (self.candidates.iter()).any(|member| member.name == state.member.name)
+        };
+        let has_margin = responsive.len() >= quorum + MIN_MAINTENANCE_MARGIN;
+        for state in &mut absent {
+            if has_margin && state.health == Health::Dead && !has_returned(state) {
+                state.health = Health::Unreachable;
+            }
+        }
+        absent.iter().any(|state| state.health != Health::Dead)
     }
 
     /// Returns the nodes that should vote: members of `member_states`, and candidates that are not excluded.

@@ -45,6 +45,8 @@ pub(crate) struct Instance {
     pub read_barrier: ReadBarrier,
     /// On a leader, whether every quorum includes a voter whose disk is full.
     pub needs_full_voter: AtomicBool,
+    /// On a leader, whether it keeps its log for a voter that is absent in a maintenance window.
+    pub retains_log: AtomicBool,
     /// The most advanced log reported at the cold start that resumed this instance.
     pub(super) best_log_id: Option<LogId>,
     /// The start, the last message from a leader, or the last observation of leading with a quorum.
@@ -102,6 +104,7 @@ impl Instance {
             nonce: rand::random(),
             read_barrier: ReadBarrier::start(raft.clone()),
             needs_full_voter: AtomicBool::new(false),
+            retains_log: AtomicBool::new(false),
             raft,
             failures,
             best_log_id,

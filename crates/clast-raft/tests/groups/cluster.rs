@@ -170,6 +170,7 @@ impl Cluster {
             address: node.reservation.local_addr().unwrap(),
             is_up: node.process.is_some(),
             is_eligible: true,
+            is_in_maintenance: false,
         }
     }
 
