@@ -77,6 +77,7 @@ Each entry records one design decision: the problem, the options with their meas
 
 - [The time index](time-index.md)
 - [Time queries over long links](time-queries.md)
+- [Availability and wide searches at ten years](availability-trees.md)
 - [Trimming records to the window](trimming.md)
 - [Agreement with libmseed](libmseed-agreement.md)
 - [Which buckets the FDSN services serve](served-buckets.md)

@@ -12,6 +12,7 @@ from support.cluster import Cluster, wait_until
 from support.format_fixture import FIXTURE_VERSIONS, extract_fixture
 from support.records import recover_cluster
 from support.s3 import expect_error, read_object
+from support.waveforms import MIDNIGHT, list_fixture_extents
 
 # The only released range of a fixture, if it is the first chunk of the revised key, in volume 1.
 REPLACED_CHUNKS = {version: {"start": 1_638_912, "end": 1_640_960} for version in [15, 16, 17, 18]}
@@ -62,6 +63,9 @@ def test_slot_files_are_recovered_when_their_holders_return(clast_binary, tmp_pa
         wait_until(lambda: read_digests() == expected, "every file is listed and readable")
         wait_until(lambda: not has_notice("unreconciled_volumes"), "every volume is reconciled")
         wait_until(is_hole_explained, "the released range is marked or released again")
+        extents = list_fixture_extents(cluster)
+        assert extents["XA"] == extents["XB"] == str(MIDNIGHT)
+        assert "XC" not in extents
         if version >= 15:
             assert_attributes_are_recovered(cluster)
     finally:

@@ -17,6 +17,7 @@ from obspy.clients.fdsn.header import FDSNNoDataException
 from support.cluster import COMMAND_TIMEOUT_SECONDS, Cluster, start_cluster, wait_until
 from support.format_fixture import extract_fixture, get_fixture_path
 from support.s3 import MIB, expect_error, generate_bytes, read_object
+from support.waveforms import MIDNIGHT, list_fixture_extents
 
 OLDEST_RUNNING_FORMAT = 18
 
@@ -110,6 +111,11 @@ class FixtureTests:
         [trace] = client.get_waveforms(network, "S1", "", "LHZ", start, start + 999)
         assert trace.stats.starttime == start
         assert trace.data.tolist() == list(range(1001, 2001))
+
+    def test_availability_trees_get_the_earlier_files(self, cluster):
+        extents = list_fixture_extents(cluster)
+        assert extents["XA"] == extents["XB"] == str(MIDNIGHT)
+        assert "XC" not in extents
 
     def test_reindexing_keeps_correct_answers(self, cluster):
         for _ in range(2):

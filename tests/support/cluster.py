@@ -116,6 +116,15 @@ class Cluster:
 
         wait_until(is_latest_format_active, "the latest format is active")
 
+    def wait_for_availability_trees(self) -> None:
+        """Wait until a gateway has logged their completion for the first time."""
+
+        def is_completion_logged() -> bool:
+            logs = (path.read_text() for path in self.directory.glob("logs/gateway-*.log"))
+            return any("the availability trees are complete" in log for log in logs)
+
+        wait_until(is_completion_logged, "the availability trees are complete")
+
     def set_faults(self, server_name: str, faults: dict) -> None:
         """Replace the faults of a server, which needs a build with `fault-injection`."""
         path = self.directory / "config" / f"{server_name}.tmp"

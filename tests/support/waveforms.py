@@ -39,6 +39,16 @@ def pack_records(codes: str, start: UTCDateTime, samples: np.ndarray, **fields) 
     return list(record.generate(samples, SAMPLE_TYPES[samples.dtype.name]))
 
 
+def list_fixture_extents(cluster: Cluster) -> dict[str, str]:
+    """Return the first time of each network of a format fixture, from the availability trees."""
+    cluster.wait_for_availability_trees()
+    url = f"{cluster.endpoint}/fdsnws/buckets/archive/fdsnws/availability/1/extentauth"
+    auth = HTTPDigestAuth(cluster.description["access_key"], cluster.description["secret_key"])
+    response = requests.get(url, auth=auth, timeout=COMMAND_TIMEOUT_SECONDS)
+    assert response.status_code == 200, response.text
+    return {line.split()[0]: line.split()[6] for line in response.text.splitlines()[1:]}
+
+
 class Archive:
     """A bucket, and a network code that no other test uses."""
 

@@ -127,11 +127,11 @@ def test_past_window_between_two_files_of_an_unmarked_bucket_is_refused(archive)
     assert archive.query_availability(**later_window).status_code == 204
 
 
-@known_issue
 def test_slow_channel_with_a_fast_band_code_has_a_span_between_two_files(archive):
-    response = archive.query_availability(**store_slow_files(archive, "HHZ"))
-    assert response.status_code in (200, 204)
-    check_behavior(response.status_code == 200, "availability lists no span")
+    archive.cluster.wait_for_availability_trees()
+    window = store_slow_files(archive, "HHZ")
+    [_, line] = archive.query_availability(**window).text.splitlines()
+    assert line.split()[-2:] == [str(window["start"]), str(window["end"])]
 
 
 def test_merged_qualities_continue_each_other_at_the_edges_of_a_window(archive):

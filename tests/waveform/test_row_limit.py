@@ -14,7 +14,10 @@ def archive(start_small_cluster):
 
 
 def test_slow_channel_does_not_widen_the_search_for_fast_ones(archive):
-    """The 41 files have 205,000 catalog rows within the margin of the slow channel."""
+    """The 41 files have 205,000 catalog rows within the margin of the slow channel.
+
+    They all count for an extent, whose limit must apply only to its 5,000 lines.
+    """
     station_count, start = 5000, MIDNIGHT + 3600
     for index in range(41):
         time = start + 60 * (index - 20)
@@ -29,6 +32,13 @@ def test_slow_channel_does_not_widen_the_search_for_fast_ones(archive):
     assert response.status_code == 200, response.text
     assert b"RKO" in response.content
     assert response.content.count(b"LHZ") == 2 * station_count
+    archive.cluster.wait_for_availability_trees()
+    response = archive.query_availability("extent", cha="LHZ")
+    assert response.status_code == 200, response.text
+    extents = [line.split() for line in response.text.splitlines()[1:]]
+    assert len(extents) == station_count
+    expected = (str(start - 20 * 60), str(start + 21 * 60 - 1), "1")
+    assert {(*extent[6:8], extent[9]) for extent in extents} == {expected}
 
 
 def test_rows_of_slow_channels_count_once(archive):

@@ -91,12 +91,12 @@ pub(crate) fn start_gateway(
         }),
         &tasks,
     );
-    let waveforms = Waveforms::new(
+    let waveforms = Arc::new(Waveforms::new(
         cluster.clone(),
         reader.clone(),
         objects.clone(),
         peer_health.clone(),
-    );
+    ));
 
     // Maintenance and recovery.
     let finding_counters = FindingCounters::register_in(&mut registry);
@@ -165,6 +165,7 @@ pub(crate) fn start_gateway(
     ));
     let restrictions = RestrictionSender::new(cluster.clone());
     workers.extend([
+        waveforms.clone().create_tree_worker(),
         restrictions.create_worker(),
         create_withdrawal_collector(cluster.clone()),
         create_revocation_collector(cluster.clone()),
@@ -193,7 +194,7 @@ pub(crate) fn start_gateway(
     };
 
     Gateway {
-        waveforms: Arc::new(waveforms),
+        waveforms,
         buckets: Buckets {
             cluster: cluster.clone(),
             access_clock: access_clock.clone(),

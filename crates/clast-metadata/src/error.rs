@@ -84,6 +84,9 @@ pub enum Rejection {
     /// A search could omit this file. The client reports it as unavailable.
     #[error("the time index of key {:?} of bucket {:?} was lost, and is not rebuilt yet; if the file is unreadable, upload it again, exclude it or acknowledge its loss", .0.key, .0.bucket)]
     UnindexedKey(FileName),
+    /// A derived index is being built, or must be built again.
+    #[error("the catalog's index for this query is being built")]
+    IndexNotReady,
     /// A query has made the times up to this one final, so the change needs a later time.
     #[error("the time of the change is already final")]
     FinalTime(Timestamp),

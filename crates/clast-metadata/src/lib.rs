@@ -22,12 +22,15 @@ mod watcher;
 
 use std::sync::Arc;
 
+pub use catalog::availability::query::{AvailabilityRequest, ChannelRows};
+pub use catalog::availability::update::RowSpans;
 pub use catalog::backfill::{BackfillCursor, BackfillPage, BackfillProgress, BackfillState};
 pub use catalog::chunk_ref::ChunkRef;
 pub use catalog::corrections::{
     CorrectedKey, Correction, CorrectionAction, Exclusion, WithdrawalState,
 };
 pub use catalog::dated_changes::DatedChange;
+pub use catalog::derived::{IndexCursor, IndexProgress};
 pub use catalog::position::ShardPosition;
 pub use catalog::publication::{CompletedParts, KeyState, KeyVersion, Reservation, StoredCopy};
 pub use catalog::recovery::{OPEN_SHARD_EPOCH, RestoreOutcome};
@@ -42,7 +45,9 @@ pub use catalog::usage::{
 pub use catalog::volume_files::FileName;
 use clast_codec::Profile;
 use clast_raft::Machines;
-pub use client::{MetadataClient, SearchBatcher, Transport, encode_recovery_start};
+pub use client::{
+    IndexError, MetadataClient, SearchBatcher, SpanLoader, Transport, encode_recovery_start,
+};
 pub use cluster::access::{KeyUpdate, SuspendedAccess};
 pub use cluster::conflicts::KeyConflict;
 pub use cluster::findings::{Finding, FindingKind, NodeFindings};

@@ -192,6 +192,27 @@ impl<V: Serialize + DeserializeOwned> Table<V> {
         }))
     }
 
+    /// Iterates over the rows from `start` to before `end`.
+    pub(crate) fn scan_range(
+        &self,
+        view: &ReadView,
+        start: impl Key,
+        end: impl Key,
+    ) -> Outcome<impl Iterator<Item = Outcome<V>>> {
+        Ok(self.scan_encoded(view, self.encode_key(start)?, self.encode_key(end)?))
+    }
+
+    /// Iterates over the keys from `start` to before `end`.
+    pub(crate) fn scan_keys(
+        &self,
+        view: &ReadView,
+        start: impl Key,
+        end: impl Key,
+    ) -> Outcome<impl Iterator<Item = Outcome<Vec<u8>>>> {
+        let rows = view.scan_range(&self.encode_key(start)?, Some(&self.encode_key(end)?));
+        Ok(rows.map(|row| Ok(row?.0[1..].to_vec())))
+    }
+
     fn scan_encoded(
         &self,
         view: &ReadView,

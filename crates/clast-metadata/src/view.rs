@@ -59,6 +59,11 @@ impl ClusterView {
             .is_some_and(|keys| keys.contains(key))
     }
 
+    /// Iterates over the withdrawn keys of `bucket`.
+    pub fn list_withdrawn_keys(&self, bucket: &str) -> impl Iterator<Item = &String> {
+        self.withdrawn_keys.get(bucket).into_iter().flatten()
+    }
+
     /// Returns the sequence number of the last change of a withdrawal, or 0.
     pub fn get_withdrawal_number(&self) -> u64 {
         self.withdrawal_number

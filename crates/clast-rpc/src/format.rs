@@ -67,15 +67,17 @@ impl FormatVersion {
     pub const FINALIZED_VOLUMES: Self = Self(19);
     /// A shard lists the pending changes that time queries wait for.
     pub const DATED_CHANGES: Self = Self(20);
+    /// The availability trees, and the index of the secondary rows by time.
+    pub const DERIVED_INDICES: Self = Self(21);
     /// Volumes with the grid layout, and the setting `layout`.
-    pub const GRID_LAYOUT: Self = Self(21);
+    pub const GRID_LAYOUT: Self = Self(22);
 
     /// The oldest version in which a cluster runs. A peer that does not support it is refused, so a
     /// gateway activates it without asking. Earlier versions remain only in stored data and logs.
     pub const OLDEST_RUNNING: Self = Self::V18;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::DATED_CHANGES;
+    pub const LATEST: Self = Self::DERIVED_INDICES;
 }
 
 impl fmt::Display for FormatVersion {

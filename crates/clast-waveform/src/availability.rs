@@ -1,4 +1,7 @@
-//! Lists the times that have samples. A file without gaps is answered from its catalog row alone.
+//! Lists the times that have samples.
+//!
+//! While the availability trees cannot answer, a query searches for each file. One without gaps is then
+//! answered from its catalog row alone.
 
 use std::collections::BTreeMap;
 
@@ -7,15 +10,15 @@ use clast_mseed::{
     MAX_SPAN_COUNT, Quality, TimeSpan,
 };
 use clast_runtime::compute::run_job;
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 
 use crate::search::{ChannelMatch, Source};
 use crate::sections::ChannelSource;
 use crate::{Search, WaveformError, Waveforms};
 
 /// The estimated memory of a span, with its row and text in the answer.
-const SPAN_BYTES: usize = 384;
-const TOO_MANY_SPANS: WaveformError = WaveformError::TooLarge {
+pub(crate) const SPAN_BYTES: usize = 384;
+pub(crate) const TOO_MANY_SPANS: WaveformError = WaveformError::TooLarge {
     limit: MAX_SPAN_COUNT as u64,
     unit: "time spans",
 };
@@ -36,7 +39,12 @@ impl Waveforms {
         search: &Search,
         options: AvailabilityOptions,
     ) -> Result<Availability, WaveformError> {
-        let find_rows = || self.find_availability_by_file(search, options);
+        let find_rows = || async {
+            if let Some(rows) = self.query_trees(search, options).boxed().await? {
+                return Ok(rows);
+            }
+            self.find_availability_by_file(search, options).await
+        };
         (search.permit.run_with_memory(search.is_narrow(), find_rows)).await
     }
 

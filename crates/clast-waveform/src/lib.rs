@@ -15,6 +15,7 @@
 //! | `plan`, `batch`, `records`, `merge` | Choose the blocks, combine them into reads, and merge their records |
 //! | `answer_length` | Limits the length of an answer after trimming and conversion |
 //! | `availability` | Lists the times that have samples |
+//! | `trees` | Builds and queries the catalog's availability trees |
 //!
 //! A file's rows are inserted with its manifest, and a search is a linearizable read of every
 //! catalog shard. Every failure after that fails the query, so no answer omits an acknowledged file.
@@ -42,6 +43,7 @@ mod report;
 mod row_dependence;
 mod search;
 mod sections;
+mod trees;
 
 use std::sync::Arc;
 

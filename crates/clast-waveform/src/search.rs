@@ -122,7 +122,7 @@ impl Search {
     }
 }
 
-fn compute_memory_size(selectors: &[Selector]) -> usize {
+pub(crate) fn compute_memory_size(selectors: &[Selector]) -> usize {
     let codes = selectors
         .iter()
         .flat_map(|selector| selector.patterns.iter().flatten());
@@ -148,7 +148,7 @@ pub(crate) struct Source {
 }
 
 impl Source {
-    fn from_row(
+    pub fn from_row(
         ObjectRow {
             bucket,
             key,

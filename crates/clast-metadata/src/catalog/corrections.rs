@@ -7,6 +7,7 @@ use clast_raft::{ReadView, Transaction};
 use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
+use super::derived::queue_file_rows;
 use super::schema::{CORRECTED_KEYS, EXCLUSIONS};
 use crate::error::Outcome;
 use crate::request::Query;
@@ -147,7 +148,7 @@ impl Exclusion {
     }
 
     /// Returns whether a search omits the object, in the present or `as_of` a past time.
-    pub(super) fn is_hidden(&self, as_of: Option<Timestamp>) -> bool {
+    pub(crate) fn is_hidden(&self, as_of: Option<Timestamp>) -> bool {
         let is_excluded = match as_of {
             Some(time) if !self.history.is_empty() => {
                 let earlier = self
@@ -162,6 +163,11 @@ impl Exclusion {
             _ => self.is_excluded,
         };
         is_excluded || self.is_withdrawn()
+    }
+
+    /// Returns whether [`Self::is_hidden`] holds for every time.
+    pub(crate) fn is_always_hidden(&self) -> bool {
+        self.is_withdrawn() || (self.is_excluded && self.history.is_empty())
     }
 
     /// Returns whether the object was served until a supersession that a search in progress may have
@@ -257,6 +263,7 @@ pub(super) fn put_exclusion(
         };
         CORRECTED_KEYS.put(transaction, name, &row)?;
     }
+    queue_file_rows(transaction, name)?;
     EXCLUSIONS.put(transaction, name, exclusion)
 }
 
@@ -264,6 +271,7 @@ pub(super) fn delete_exclusion(transaction: &mut Transaction, name: &FileName) -
     if CORRECTED_KEYS.contains(transaction, name)? {
         CORRECTED_KEYS.delete(transaction, name)?;
     }
+    queue_file_rows(transaction, name)?;
     EXCLUSIONS.delete(transaction, name)
 }
 

@@ -6,6 +6,7 @@ use clast_raft::{ReadView, Transaction};
 use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
+use super::derived::queue_file_rows;
 use super::publication::{check_not_pending, request_copy};
 use super::release::{ChunkSet, queue_unreferenced};
 use super::schema::{ATTACHMENT_REVISIONS, MANIFESTS, SUMMARIES};
@@ -60,9 +61,6 @@ pub(super) fn store_manifest(
     let name = (&manifest.bucket, &manifest.key);
     let previous = MANIFESTS.get(transaction, name)?;
     let previous_revision = (previous.as_ref()).map_or(0, |previous| previous.attachment_revision);
-    if previous_revision != manifest.attachment_revision {
-        ATTACHMENT_REVISIONS.put(transaction, name, &manifest.attachment_revision)?;
-    }
     let summary = ObjectSummary {
         key: manifest.key.clone(),
         size: manifest.size,
@@ -73,7 +71,12 @@ pub(super) fn store_manifest(
     update_totals(transaction, previous.as_ref(), manifest)?;
     MANIFESTS.put(transaction, name, manifest)?;
     SUMMARIES.put(transaction, name, &summary)?;
-    insert_rows(transaction, manifest, rows)
+    insert_rows(transaction, manifest, rows)?;
+    if previous_revision != manifest.attachment_revision {
+        ATTACHMENT_REVISIONS.put(transaction, name, &manifest.attachment_revision)?;
+        queue_file_rows(transaction, &manifest.get_name())?;
+    }
+    Ok(())
 }
 
 /// Inserts the manifest in the single step of format 1 unless its key has one, and returns the key's

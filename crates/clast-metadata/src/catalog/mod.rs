@@ -2,12 +2,14 @@
 //!
 //! Everything about one key is in one shard, so a completion is a single atomic command.
 
+pub(crate) mod availability;
 pub(crate) mod backfill;
 pub(crate) mod chunk_ref;
 pub(crate) mod confirmations;
 pub(crate) mod copy_index;
 pub(crate) mod corrections;
 pub(crate) mod dated_changes;
+pub(crate) mod derived;
 pub(crate) mod digest_claims;
 pub(crate) mod fenced_ranges;
 pub(crate) mod listing;
@@ -19,6 +21,7 @@ pub(crate) mod recovery;
 pub(crate) mod release;
 mod schema;
 pub(crate) mod secondary;
+pub(crate) mod selector_set;
 pub(crate) mod staging;
 pub(crate) mod stripe;
 pub(crate) mod superseded;
@@ -29,11 +32,16 @@ pub(crate) mod uploads;
 pub(crate) mod usage;
 pub(crate) mod volume_files;
 
+use availability::query::FindAvailability;
+use availability::update::UpdateTrees;
 use backfill::{AdvanceBackfill, CountKeys, GetBackfillPage, GetBackfillState, RecordSharedCopy};
 use confirmations::ConfirmKey;
 use copy_index::ListVolumeCopies;
 use corrections::ListCorrectedKeys;
 use dated_changes::ListDatedChanges;
+use derived::{
+    AdvanceIndexCursor, DequeueRows, GetIndexProgress, ListQueuedRows, StartIndexGeneration,
+};
 use digest_claims::ClaimDigest;
 use fenced_ranges::FenceRanges;
 use listing::{ListObjects, ListUploads};
@@ -44,7 +52,7 @@ use recovery::{
     BeginCatalogRecovery, ListAbortedUploads, RestoreExclusion, RestoreManifest, ScanManifests,
 };
 use release::{ListUnreferencedChunks, QueueUnreferencedChunks, RemoveUnreferencedChunks};
-use secondary::{FindSecondaryRows, GetExclusion, SetExclusion};
+use secondary::{FindRowsByTime, FindSecondaryRows, GetExclusion, SetExclusion};
 use staging::{FenceStagingVolumes, FindUsedStagingVolumes, ListStagedChunks};
 use superseded::{
     AddReplacementChunks, FenceChunks, FindChunkReferences, FindReplacementChunks,
@@ -92,6 +100,10 @@ crate::request::define_machine! {
         SpaceSample,
         GatewayRates,
         ConfirmKey,
+        StartIndexGeneration,
+        AdvanceIndexCursor,
+        DequeueRows,
+        UpdateTrees,
     },
     CatalogQuery {
         GetRecoveryEpoch,
@@ -111,6 +123,10 @@ crate::request::define_machine! {
         FindChunkReferences,
         ListObjects,
         FindSecondaryRows,
+        FindRowsByTime,
+        GetIndexProgress,
+        ListQueuedRows,
+        FindAvailability,
         GetExclusion,
         GetGroupTimes,
         ListCorrectedKeys,

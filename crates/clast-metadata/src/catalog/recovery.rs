@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::backfill::restart_backfill;
 use super::corrections::{delete_exclusion, put_exclusion};
+use super::derived::{end_generation, mark_replaced};
 use super::manifests::store_manifest;
 use super::pending::{delete_pending, list_pending_names};
 use super::position::count_change;
@@ -106,6 +107,7 @@ impl Command for BeginCatalogRecovery {
             restart_backfill(transaction)?;
             LAST_RECOVERY_EPOCH.put(transaction, (), &self.recovery_epoch)?;
         }
+        end_generation(transaction)?;
         RECOVERY_EPOCH.put(transaction, (), &self.recovery_epoch)
     }
 }
@@ -152,6 +154,7 @@ impl Command for RestoreManifest {
             (Some(existing), _) if existing == *manifest => RestoreOutcome::Present,
             (Some(existing), Some(replaced)) if existing == replaced.manifest => {
                 delete_rows(transaction, &replaced)?;
+                mark_replaced(transaction, name)?;
                 if existing.content_hash != manifest.content_hash
                     && transaction.get_format_version() >= FormatVersion::V2
                 {

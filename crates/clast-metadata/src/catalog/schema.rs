@@ -7,6 +7,7 @@ use clast_planner::{ChunkAddress, RangeSet};
 use serde::{Deserialize, Serialize};
 
 use super::backfill::{BackfillCursor, BackfillProgress};
+use super::derived::IndexProgress;
 use super::publication::{CopyChunks, PendingChange};
 use super::superseded::SupersededChunk;
 use super::totals::{BucketTotals, TotalsCursor};
@@ -88,6 +89,19 @@ pub(super) const USAGE_SEQUENCE_NUMBERS: Table<u64> = Table::new(73);
 pub(super) const SPACE_SAMPLES: Table<SpaceSample> = Table::new(74);
 /// By gateway.
 pub(super) const GATEWAY_RATES: Table<GatewayRates> = Table::new(75);
+/// One row once the derived indices are being built.
+pub(super) const INDEX_STATE: Table<IndexProgress> = Table::new(80);
+/// The [`SECONDARY_ROWS`] by bucket, level, interval start, object key and row ID.
+pub(super) const ROWS_BY_TIME: Table<ObjectRow> = Table::new(81);
+/// The level, interval start and ID of each of [`ROWS_BY_TIME`], by bucket, key and row ID.
+pub(super) const ROWS_BY_FILE: Table<((u8, i64), u64)> = Table::new(82);
+/// The rows whose state the availability trees may lack, by sequence number.
+pub(super) const ROW_QUEUE: Table<ObjectRow> = Table::new(83);
+/// The keys whose manifest a recovery has replaced, by bucket and key.
+pub(super) const REPLACED_KEYS: Table<()> = Table::new(85);
+pub(super) const AVAILABILITY_PREFIX: u8 = 84;
+/// The keys of all tables of the availability trees, which start with their generation.
+pub(super) const AVAILABILITY_ROWS: Table<()> = Table::new(AVAILABILITY_PREFIX);
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum ClosedUpload {

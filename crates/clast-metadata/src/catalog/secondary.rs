@@ -4,6 +4,9 @@
 //! `4^l`, so those that overlap a query start within one key range per level. A scan seeks from one
 //! such range to the next, and past names that no pattern can match. Its cost therefore depends on
 //! the number of matching names and rows, and not on the rows of other times.
+//!
+//! A second table has the same rows without the names in their keys. A search of many names at one time
+//! reads one range per level of it, instead of seeking for each name.
 
 use std::collections::BTreeSet;
 use std::ops::{ControlFlow, RangeInclusive};
@@ -14,21 +17,22 @@ use clast_planner::Timestamp;
 use clast_raft::{ReadView, Transaction};
 use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
-use wildmatch::WildMatch;
 
 use super::corrections::put_exclusion;
+use super::derived::write_rows;
 use super::publication::{check_not_pending, request_copy};
-use super::schema::{ATTACHMENT_REVISIONS, EXCLUSIONS, SECONDARY_ROWS};
+use super::schema::{ATTACHMENT_REVISIONS, EXCLUSIONS, INDEX_STATE, ROWS_BY_TIME, SECONDARY_ROWS};
+use super::selector_set::{Pattern, SelectorSet};
 use super::types::is_zero;
 use super::unindexed::check_indexed;
 use crate::error::Outcome;
 use crate::request::{Command, Query};
-use crate::table::{Key, StringPrefix};
+use crate::table::{Key, StringPrefix, Table};
 use crate::versioned::Versioned;
 use crate::{Exclusion, FileName, MAX_PAGE_LENGTH, Manifest, ManifestInsert, Rejection};
 
 /// The rows that one page examines, whether or not they match.
-const MAX_EXAMINED_ROW_COUNT: usize = 4 * MAX_PAGE_LENGTH;
+pub(crate) const MAX_EXAMINED_ROW_COUNT: usize = 4 * MAX_PAGE_LENGTH;
 
 /// A row of an interval index, inserted atomically with a manifest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +77,12 @@ pub struct RowSelector {
     pub as_of: Option<Timestamp>,
 }
 
+impl RowSelector {
+    pub(crate) fn overlaps_row(&self, row: &SecondaryRow) -> bool {
+        row.interval.start() <= self.interval.end() && row.interval.end() >= self.interval.start()
+    }
+}
+
 impl ObjectRow {
     /// Returns the bucket followed by the names.
     fn get_path(&self) -> [&str; 5] {
@@ -80,7 +90,7 @@ impl ObjectRow {
         [&self.bucket, first, second, third, fourth]
     }
 
-    fn get_level(&self) -> u8 {
+    pub(super) fn get_level(&self) -> u8 {
         let length = self.row.interval.end().abs_diff(*self.row.interval.start());
         (u64::BITS - length.leading_zeros()).div_ceil(2) as u8
     }
@@ -97,13 +107,13 @@ pub(super) fn insert_rows(
     manifest: &Manifest,
     rows: &[SecondaryRow],
 ) -> Outcome<()> {
-    list_rows(manifest, rows)
-        .try_for_each(|(key, row)| SECONDARY_ROWS.put(transaction, &key[..], &row))
+    let rows = list_rows(manifest, rows);
+    write_rows(transaction, rows.map(|(key, row)| (key, Some(row))))
 }
 
 pub(super) fn delete_rows(transaction: &mut Transaction, insert: &ManifestInsert) -> Outcome<()> {
-    list_rows(&insert.manifest, &insert.secondary_rows)
-        .try_for_each(|(key, _)| SECONDARY_ROWS.delete(transaction, &key[..]))
+    let rows = list_rows(&insert.manifest, &insert.secondary_rows);
+    write_rows(transaction, rows.map(|(key, _)| (key, None)))
 }
 
 /// Returns `row` as a search reports it, unless it is hidden.
@@ -144,34 +154,6 @@ fn list_rows(
     })
 }
 
-struct Pattern<'a> {
-    /// The text before the first wildcard.
-    prefix: &'a str,
-    /// `None` if the pattern has no wildcard.
-    matcher: Option<WildMatch>,
-}
-
-impl<'a> Pattern<'a> {
-    fn new(text: &'a str) -> Self {
-        match text.split_once(['*', '?']) {
-            Some((prefix, _)) => Self {
-                prefix,
-                matcher: Some(WildMatch::new(text)),
-            },
-            None => Self {
-                prefix: text,
-                matcher: None,
-            },
-        }
-    }
-
-    fn matches(&self, name: &str) -> bool {
-        self.matcher
-            .as_ref()
-            .map_or(name == self.prefix, |matcher| matcher.matches(name))
-    }
-}
-
 enum Step {
     Accept,
     Ignore,
@@ -179,52 +161,28 @@ enum Step {
     Seek(Option<Vec<u8>>),
 }
 
-struct Scan<'a> {
+/// Finds the matching keys of a table whose keys start with a path.
+pub(super) struct NameFilter<'a> {
     /// The patterns of each component of a path.
     patterns: Vec<Vec<Pattern<'a>>>,
-    interval: &'a RangeInclusive<i64>,
-    as_of: Option<Timestamp>,
 }
 
-impl<'a> Scan<'a> {
-    fn new(buckets: &'a [String], selector: &'a RowSelector) -> Self {
-        let lists = std::iter::once(buckets).chain(selector.patterns.iter().map(Vec::as_slice));
+impl<'a> NameFilter<'a> {
+    /// Creates a filter of the paths that consist of a bucket and one name for each of `names`.
+    pub fn new(buckets: &'a [String], names: &'a [Vec<String>]) -> Self {
+        let lists = std::iter::once(buckets).chain(names.iter().map(Vec::as_slice));
         let patterns = lists.map(|list| list.iter().map(|text| Pattern::new(text)).collect());
         Self {
             patterns: patterns.collect(),
-            interval: &selector.interval,
-            as_of: selector.as_of,
         }
     }
 
-    fn examine_row(&self, row: &ObjectRow) -> Step {
-        let path = row.get_path();
+    /// Unless `path` matches, returns the key at which to continue, if any later one can match.
+    pub fn find_seek(&self, path: &[&str]) -> Option<Option<Vec<u8>>> {
         let mut components = path.iter().zip(&self.patterns);
-        if let Some(depth) =
-            components.position(|(name, list)| !list.iter().any(|pattern| pattern.matches(name)))
-        {
-            return Step::Seek(self.find_key_after(&path[..=depth]));
-        }
-        let get_min_start = |level: u8| {
-            self.interval
-                .start()
-                .saturating_sub_unsigned(4_u64.saturating_pow(level.into()))
-        };
-        let seek_to_level = |level| {
-            Step::Seek(Some(
-                (&path[..], (level, get_min_start(level))).to_key_bytes(),
-            ))
-        };
-        let (level, interval) = (row.get_level(), &row.row.interval);
-        if *interval.start() < get_min_start(level) {
-            seek_to_level(level)
-        } else if interval.start() > self.interval.end() {
-            seek_to_level(level + 1)
-        } else if interval.end() < self.interval.start() {
-            Step::Ignore
-        } else {
-            Step::Accept
-        }
+        let depth = components
+            .position(|(name, list)| !list.iter().any(|pattern| pattern.matches(name)))?;
+        Some(self.find_key_after(&path[..=depth]))
     }
 
     /// Returns a lower bound of the matching keys that follow all keys under `path`.
@@ -239,7 +197,7 @@ impl<'a> Scan<'a> {
     }
 
     /// Returns a lower bound of the keys under `parent` that match a pattern above `after`.
-    fn find_first_key(&self, parent: &[&str], after: Option<&str>) -> Option<Vec<u8>> {
+    pub fn find_first_key(&self, parent: &[&str], after: Option<&str>) -> Option<Vec<u8>> {
         let Some(patterns) = self.patterns.get(parent.len()) else {
             return Some(parent.to_key_bytes());
         };
@@ -250,6 +208,63 @@ impl<'a> Scan<'a> {
         match first.matcher {
             Some(_) => Some((parent, StringPrefix(first.prefix)).to_key_bytes()),
             None => self.find_first_key(&[parent, &[first.prefix]].concat(), None),
+        }
+    }
+}
+
+struct Scan<'a> {
+    table: &'static Table<ObjectRow>,
+    filter: NameFilter<'a>,
+    /// Matches the names if they are not part of the table's keys.
+    names: Option<SelectorSet<'a>>,
+    interval: &'a RangeInclusive<i64>,
+    as_of: Option<Timestamp>,
+}
+
+impl<'a> Scan<'a> {
+    fn new_by_name(buckets: &'a [String], selector: &'a RowSelector) -> Self {
+        Self {
+            table: &SECONDARY_ROWS,
+            filter: NameFilter::new(buckets, &selector.patterns),
+            names: None,
+            interval: &selector.interval,
+            as_of: selector.as_of,
+        }
+    }
+
+    fn new_by_time(buckets: &'a [String], selector: &'a RowSelector) -> Self {
+        Self {
+            table: &ROWS_BY_TIME,
+            filter: NameFilter::new(buckets, &[]),
+            names: Some(SelectorSet::new(std::slice::from_ref(selector))),
+            interval: &selector.interval,
+            as_of: selector.as_of,
+        }
+    }
+
+    fn examine_row(&self, row: &ObjectRow) -> Step {
+        let path = &row.get_path()[..self.filter.patterns.len()];
+        if let Some(key) = self.filter.find_seek(path) {
+            return Step::Seek(key);
+        }
+        let get_min_start = |level: u8| {
+            self.interval
+                .start()
+                .saturating_sub_unsigned(4_u64.saturating_pow(level.into()))
+        };
+        let seek_to_level =
+            |level| Step::Seek(Some((path, (level, get_min_start(level))).to_key_bytes()));
+        let (level, interval) = (row.get_level(), &row.row.interval);
+        if *interval.start() < get_min_start(level) {
+            seek_to_level(level)
+        } else if interval.start() > self.interval.end() {
+            seek_to_level(level + 1)
+        } else if interval.end() < self.interval.start()
+            || (self.names.as_ref()).is_some_and(|names| !names.has_match(&row.row))
+        {
+            Step::Ignore
+        } else {
+            Step::Accept
         }
     }
 }
@@ -307,7 +322,7 @@ impl RowPage {
         let mut next_key = cursor
             .key
             .map(Vec::from)
-            .or_else(|| scan.find_first_key(&[], None));
+            .or_else(|| scan.filter.find_first_key(&[], None));
         while let Some(start) = next_key.take() {
             if let Some(Step::Seek(key)) = last_seek
                 .as_ref()
@@ -316,7 +331,7 @@ impl RowPage {
                 next_key = key;
                 continue;
             }
-            let mut entries = SECONDARY_ROWS.scan_entries(view, &start[..])?;
+            let mut entries = scan.table.scan_entries(view, &start[..])?;
             let entry = entries.next().transpose()?;
             *last_seek = Some(SeekResult {
                 start: start.clone(),
@@ -367,7 +382,7 @@ impl Query for FindSecondaryRows {
             };
             if let ControlFlow::Break(key) = page.add_rows(
                 view,
-                &Scan::new(&self.buckets, selector),
+                &Scan::new_by_name(&self.buckets, selector),
                 cursor,
                 &mut last_seek,
             )? {
@@ -377,6 +392,36 @@ impl Query for FindSecondaryRows {
                 });
                 break;
             }
+        }
+        Ok(page)
+    }
+}
+
+/// Like [`FindSecondaryRows`], but examines all rows of the selector's times, and none of other times.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindRowsByTime {
+    pub buckets: Vec<String>,
+    pub selector: RowSelector,
+    pub cursor: Cursor,
+}
+
+impl Query for FindRowsByTime {
+    type Response = RowPage;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<RowPage> {
+        check_indexed(view, &self.buckets, self.selector.as_of)?;
+        if !(INDEX_STATE.get(view, ())?).is_some_and(|progress| progress.has_time_order) {
+            return Err(Rejection::IndexNotReady.into());
+        }
+        let (mut page, scan) = (
+            RowPage::default(),
+            Scan::new_by_time(&self.buckets, &self.selector),
+        );
+        if let ControlFlow::Break(key) = page.add_rows(view, &scan, self.cursor, &mut None)? {
+            page.next_cursor = Some(Cursor {
+                selector_index: 0,
+                key: Some(key.into()),
+            });
         }
         Ok(page)
     }

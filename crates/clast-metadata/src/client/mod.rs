@@ -1,6 +1,7 @@
 //! The typed client of both state machines.
 
 mod accounting;
+mod availability;
 mod backfill;
 mod catalog;
 mod cluster;
@@ -30,6 +31,7 @@ use clast_rpc::{FormatVersion, encoding};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::availability::{IndexError, SpanLoader};
 pub use self::recovery::encode_recovery_start;
 pub use self::search_batch::SearchBatcher;
 use crate::request::{Command, check_format};

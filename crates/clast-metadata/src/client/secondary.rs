@@ -6,12 +6,18 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use clast_raft::{Reply, RequestKind};
+use clast_rpc::FormatVersion;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, OnceCell, Semaphore};
 
-use super::{MetadataClient, Result, Transport, decode_response, encode_request};
+use super::{IndexError, MetadataClient, Result, Transport, decode_response, encode_request};
 use crate::catalog::CatalogQuery;
-use crate::catalog::secondary::{Cursor, FindSecondaryRows, GetExclusion, RowPage, SetExclusion};
+use crate::catalog::secondary::{
+    Cursor, FindRowsByTime, FindSecondaryRows, GetExclusion, MAX_EXAMINED_ROW_COUNT, RowPage,
+    SetExclusion,
+};
+use crate::catalog::selector_set::SelectorSet;
 use crate::{Exclusion, MetadataError, ObjectRow, Rejection, RowSelector};
 
 const SELECTORS_PER_REQUEST: usize = 500;
@@ -23,6 +29,15 @@ const MAX_REQUESTS_PER_SHARD: usize = 2;
 /// Searches are widened to intervals whose bounds have none or all of these bits, so that those for
 /// nearly the same times are equal. In nanoseconds, that adds up to 275 s at each end.
 const INTERVAL_MASK: i64 = (1 << 38) - 1;
+
+/// The longest search that uses the index by time, in nanoseconds.
+const MAX_TIME_ORDER_DURATION: u64 = 2 * 3600 * 1_000_000_000;
+const MIN_TIME_ORDER_STATION_COUNT: usize = 32;
+/// The gateway compares each row of a search by time with every selector that has a wildcard station.
+const MAX_TIME_ORDER_WILDCARD_COUNT: usize = 64;
+/// A search by time is abandoned once it has examined this many rows for each selected one. A seek by
+/// name costs about as much.
+const EXAMINED_ROWS_PER_SEEK: usize = 32;
 
 type SharedReply = OnceCell<Result<Reply>>;
 
@@ -78,8 +93,11 @@ impl RowSelector {
         }
     }
 
-    fn overlaps_row(&self, ObjectRow { row, .. }: &ObjectRow) -> bool {
-        row.interval.start() <= self.interval.end() && row.interval.end() >= self.interval.start()
+    /// Returns whether the selector probably matches the rows of many stations at few times.
+    fn suits_time_order(&self) -> bool {
+        self.interval.end().abs_diff(*self.interval.start()) <= MAX_TIME_ORDER_DURATION
+            && (self.list_literal_stations())
+                .is_none_or(|codes| codes.len() >= MIN_TIME_ORDER_STATION_COUNT)
     }
 }
 
@@ -92,6 +110,81 @@ impl<T: Transport> MetadataClient<T> {
     /// of that selector. Fails if any shard does, if `admit_page` does for the row count of a page,
     /// or with [`Rejection::TooManyRows`].
     pub async fn find_secondary_rows<E: From<MetadataError>>(
+        &self,
+        buckets: &[String],
+        selectors: &[RowSelector],
+        max_row_count: usize,
+        admit_page: impl Fn(usize) -> std::result::Result<(), E>,
+    ) -> std::result::Result<Vec<(usize, ObjectRow)>, E> {
+        match (self.find_rows_by_time(buckets, selectors, max_row_count, &admit_page)).await {
+            Ok(rows) => Ok(rows),
+            Err(IndexError::Failed(error)) => Err(error),
+            Err(IndexError::Unusable) => {
+                (self.find_rows_by_name(buckets, selectors, max_row_count, admit_page)).await
+            }
+        }
+    }
+
+    /// Searches the index by time, unless that is incomplete or a search by name would be faster.
+    async fn find_rows_by_time<E: From<MetadataError>>(
+        &self,
+        buckets: &[String],
+        selectors: &[RowSelector],
+        max_row_count: usize,
+        admit_page: &impl Fn(usize) -> std::result::Result<(), E>,
+    ) -> std::result::Result<Vec<(usize, ObjectRow)>, IndexError<E>> {
+        let superset = RowSelector::compute_superset(selectors).filter(|superset| {
+            self.transport.get_active_format() >= FormatVersion::DERIVED_INDICES
+                && superset.suits_time_order()
+                && selectors.iter().all(|entry| entry.as_of == superset.as_of)
+        });
+        let superset = &superset.ok_or(IndexError::Unusable)?.widen_interval();
+        let selectors = &SelectorSet::new(selectors);
+        if selectors.count_wildcard_selectors() > MAX_TIME_ORDER_WILDCARD_COUNT {
+            return Err(IndexError::Unusable);
+        }
+        let encode_query = |cursor| {
+            encode_request::<CatalogQuery>(FindRowsByTime {
+                buckets: buckets.to_vec(),
+                selector: superset.clone(),
+                cursor,
+            })
+        };
+        let (first_query, row_count) = (&encode_query(Cursor::default()), &AtomicUsize::new(0));
+        let search_shard = |shard| async move {
+            let (mut rows, mut next_query) = (Vec::new(), Some(first_query.clone()));
+            let mut page_count = 0_usize;
+            while let Some(query) = next_query {
+                // The first page can consist of the rows that end before the search starts.
+                if page_count.saturating_sub(1) * MAX_EXAMINED_ROW_COUNT
+                    > EXAMINED_ROWS_PER_SEEK * rows.len()
+                {
+                    return Err(IndexError::Unusable);
+                }
+                page_count += 1;
+                let page = self.page_queue.request_page(self, shard, query).await?;
+                for (_, row) in page.rows {
+                    let indices = Vec::from_iter(selectors.find_matches(&row.row));
+                    let count = indices.len();
+                    if row_count.fetch_add(count, Ordering::Relaxed) + count > max_row_count {
+                        return Err(
+                            MetadataError::from(Rejection::TooManyRows { max_row_count }).into(),
+                        );
+                    }
+                    admit_page(count).map_err(IndexError::Failed)?;
+                    rows.extend(indices.into_iter().zip(std::iter::repeat_n(row, count)));
+                }
+                next_query = page.next_cursor.map(encode_query);
+            }
+            Ok(rows)
+        };
+        let shards = 0..self.transport.get_catalog_shard_count();
+        let lists = try_join_all(shards.map(search_shard)).await?;
+        Ok(lists.into_iter().flatten().collect())
+    }
+
+    /// Like [`Self::find_secondary_rows`], but always seeks for each name.
+    pub async fn find_rows_by_name<E: From<MetadataError>>(
         &self,
         buckets: &[String],
         selectors: &[RowSelector],
@@ -119,7 +212,7 @@ impl<T: Transport> MetadataClient<T> {
                 page.rows.retain(|(index, row)| {
                     selectors[offset..]
                         .get(*index)
-                        .is_some_and(|selector| selector.overlaps_row(row))
+                        .is_some_and(|selector| selector.overlaps_row(&row.row))
                 });
                 if page_counts[shard as usize].fetch_add(1, Ordering::Relaxed)
                     >= MAX_PAGE_COUNT_PER_SHARD

@@ -1,5 +1,6 @@
 //! Reservation, publication and revision of keys.
 
+mod availability;
 mod backfill;
 mod confirmations;
 mod fenced_ranges;

@@ -29,7 +29,10 @@ pub struct LocalGroups {
     applied_index: watch::Sender<u64>,
     /// Set for a restore of a volume, whose retry issues another write epoch.
     pub skips_retries: Mutex<bool>,
-    _directory: TempDir,
+    /// The number of proposals after which one fails, and whether that one is still applied.
+    pub next_failure: Mutex<Option<(usize, bool)>>,
+    profile: Profile,
+    directory: TempDir,
 }
 
 impl LocalGroups {
@@ -63,7 +66,9 @@ impl LocalGroups {
             history: Mutex::default(),
             applied_index: watch::Sender::new(0),
             skips_retries: Mutex::default(),
-            _directory: directory,
+            next_failure: Mutex::default(),
+            profile,
+            directory,
         }
     }
 
@@ -90,6 +95,22 @@ impl LocalGroups {
             Err(MachineError::Rejected(reason)) => Err(RaftError::Rejected(reason)),
             Err(MachineError::Store(error)) => panic!("a request stopped the replica: {error}"),
         }
+    }
+
+    /// Replaces `shard` by a backup from the time when the history had `proposal_count` entries.
+    pub fn restore_backup(&self, shard: u32, proposal_count: usize) {
+        let group = GroupId::Catalog(shard);
+        let path = TempDir::new_in(&self.directory).unwrap().keep();
+        let mut machine = LocalMachine::open(&path, create_machines(self.profile).catalog).unwrap();
+        machine.activate_format(FormatVersion(u16::MAX)).unwrap();
+        for proposal in &self.history.lock()[..proposal_count] {
+            if proposal.group == group {
+                machine
+                    .propose(&proposal.caller, &proposal.command)
+                    .unwrap();
+            }
+        }
+        *self.get_machine(group).lock() = machine;
     }
 
     /// Applies a delayed duplicate of every earlier command, newest first.
@@ -122,6 +143,17 @@ impl Transport for LocalTransport {
             caller: Arc::clone(&self.caller),
             command,
         };
+        let failure = self.groups.next_failure.lock().take();
+        if let Some((remaining_count, is_applied)) = failure {
+            let Some(remaining_count) = remaining_count.checked_sub(1) else {
+                if is_applied {
+                    self.groups.apply_proposal(&proposal)?;
+                }
+                self.groups.history.lock().push(proposal);
+                return Err(RaftError::Rejected("an injected failure".to_owned()));
+            };
+            *self.groups.next_failure.lock() = Some((remaining_count, is_applied));
+        }
         let first = self.groups.apply_proposal(&proposal)?;
         if *self.groups.skips_retries.lock() {
             return Ok(first);
