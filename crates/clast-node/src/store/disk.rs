@@ -1,20 +1,24 @@
 //! Every write and sync of the slot store, so that fault injection has one module to intercept.
 //! All functions block.
 
-use std::fs::{self, File};
+use std::fs::{self, File, OpenOptions};
 use std::io::{self, IoSlice, Seek, SeekFrom, Write};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
+use clast_buffer::Buffer;
 pub use clast_common::file::sync_directory;
 pub use clast_common::io_error::{FaultKind, classify_error};
-use rustix::fs::OFlags;
+use rustix::fs::{Advice, OFlags, fadvise};
 
 use super::queue::DiskQueue;
 
 /// Marks a file that [`create_file`] has not finished.
 pub const TEMPORARY_EXTENSION: &str = "tmp";
+/// Direct I/O on a device with sectors of this length needs offsets and lengths that are multiples of it.
+const MAX_SECTOR_LENGTH: u64 = 4096;
 
 /// A shared descriptor, open for reading and writing.
 #[derive(Clone)]
@@ -37,6 +41,8 @@ impl Drop for Descriptor {
 impl DiskFile {
     pub fn open(path: &Path, queue: &DiskQueue) -> io::Result<Self> {
         let file = File::options().read(true).write(true).open(path)?;
+        // Gateways request all that they need. The records that follow belong to other files.
+        fadvise(&file, 0, None, Advice::Random)?;
         Ok(Self(Arc::new(Descriptor {
             file: Some(file),
             queue: queue.clone(),
@@ -59,6 +65,31 @@ impl DiskFile {
             offset += bytes.len() as u64;
         }
         Ok(())
+    }
+
+    /// Like [`Self::write_buffers_at`], but bypasses the page cache. `path` names this file, and
+    /// `buffers` are longer than two sectors. Does not sync.
+    ///
+    /// Records are aligned to 512 bytes. If the device refuses that, the whole sectors are written from
+    /// a copy, and the partial ones at either end go through the page cache. Fails with
+    /// [`io::ErrorKind::InvalidInput`] if the file system refuses that too, or has no direct I/O.
+    pub fn write_direct(&self, path: &Path, buffers: &[&[u8]], offset: u64) -> io::Result<()> {
+        let direct_file = open_direct(File::options().write(true), path)?;
+        match write_vectored_at(&direct_file, buffers, offset) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
+            result => return result,
+        }
+        let sector_length = MAX_SECTOR_LENGTH as usize;
+        let start = (offset % MAX_SECTOR_LENGTH) as usize;
+        let end = start + buffers.iter().map(|bytes| bytes.len()).sum::<usize>();
+        let mut copy = Buffer::acquire(end);
+        let mut unfilled = &mut copy[start..];
+        (buffers.iter()).try_for_each(|bytes| unfilled.write_all(bytes))?;
+        let whole = start.next_multiple_of(sector_length)..end - end % sector_length;
+        let get_offset = |index: usize| offset + (index - start) as u64;
+        self.write_all_at(&copy[start..whole.start], offset)?;
+        direct_file.write_all_at(&copy[whole.clone()], get_offset(whole.start))?;
+        self.write_all_at(&copy[whole.end..], get_offset(whole.end))
     }
 
     pub fn set_length(&self, length: u64) -> io::Result<()> {
@@ -101,15 +132,18 @@ impl DiskFile {
     }
 }
 
-/// Writes the concatenated `buffers` at `offset`, bypassing the page cache. Does not sync.
-///
-/// Fails with [`io::ErrorKind::InvalidInput`] if the file system has no direct I/O, or needs a
-/// larger alignment than `offset` or one of `buffers` has.
-pub fn write_direct(path: &Path, buffers: &[&[u8]], offset: u64) -> io::Result<()> {
-    let mut file = File::options()
-        .write(true)
-        .custom_flags(OFlags::DIRECT.bits() as i32)
-        .open(path)?;
+/// Opens `path` with `options` for direct I/O.
+pub fn open_direct(options: &mut OpenOptions, path: &Path) -> io::Result<File> {
+    (options.custom_flags(OFlags::DIRECT.bits() as i32)).open(path)
+}
+
+/// Returns the smallest range of whole sectors that contains `range`.
+pub fn expand_to_sectors(range: &Range<u64>) -> Range<u64> {
+    range.start - range.start % MAX_SECTOR_LENGTH..range.end.next_multiple_of(MAX_SECTOR_LENGTH)
+}
+
+/// Writes the concatenated `buffers` at `offset` of `file`, which was opened for direct I/O.
+fn write_vectored_at(mut file: &File, buffers: &[&[u8]], offset: u64) -> io::Result<()> {
     file.seek(SeekFrom::Start(offset))?;
     let mut slices = Vec::from_iter(buffers.iter().map(|bytes| IoSlice::new(bytes)));
     let mut remaining = &mut slices[..];

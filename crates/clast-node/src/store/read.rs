@@ -15,7 +15,7 @@ use clast_planner::RangeSet;
 use clast_protocol::{IoClass, IoReport, SlotError};
 
 use super::condition::Condition;
-use super::disk::is_media_error;
+use super::disk::{expand_to_sectors, is_media_error};
 use super::header::HEADER_LENGTH;
 use super::queue::{Extent, MAX_OPERATION_LENGTH, ReadSource};
 use super::slot_file::SlotFile;
@@ -112,20 +112,24 @@ impl SlotFile {
         Ok((extent.slice_range(&range), report))
     }
 
-    /// Fills `buffer` from `offset` through `read_at`, which takes file offsets, and returns the
-    /// ranges that it had to zero. Blocks.
-    pub(super) fn fill_buffer(
+    /// Reads `extent` in record space through `read_at`. Blocks.
+    ///
+    /// `read_at` takes a range in file offsets, and an aligned buffer for the whole sectors that
+    /// contain it. It returns the number of bytes that it read of that range.
+    pub(super) fn fill_extent(
         &self,
-        buffer: &mut [u8],
-        offset: u64,
-        mut read_at: impl FnMut(&mut [u8], u64) -> io::Result<usize>,
-    ) -> Result<RangeSet, SlotError> {
-        let end = offset + buffer.len() as u64;
-        let get_indices =
-            |range: &Range<u64>| (range.start - offset) as usize..(range.end - offset) as usize;
+        extent: Range<u64>,
+        mut read_at: impl FnMut(&mut [u8], Range<u64>) -> io::Result<usize>,
+    ) -> Result<Extent, SlotError> {
+        // `HEADER_LENGTH` is a multiple of the sector length.
+        let sectors = expand_to_sectors(&extent);
+        let mut buffer = Buffer::acquire((sectors.end - sectors.start) as usize);
+        let get_indices = |range: &Range<u64>| {
+            (range.start - sectors.start) as usize..(range.end - sectors.start) as usize
+        };
         let mut missing = RangeSet::default();
-        missing.insert(offset..end);
-        let (mut remaining, mut has_failed) = (offset..end.min(self.length()), false);
+        missing.insert(extent.clone());
+        let (mut remaining, mut has_failed) = (extent.start..extent.end.min(self.length()), false);
         if self.get_condition() >= Condition::Lost && self.read_errors.lock().is_exhausted() {
             return Err(SlotError::Unreadable);
         }
@@ -140,8 +144,8 @@ impl SlotFile {
                 self.queue().record_progress();
             }
             match read_at(
-                &mut buffer[get_indices(&range)],
-                HEADER_LENGTH + range.start,
+                &mut buffer[get_indices(&expand_to_sectors(&range))],
+                HEADER_LENGTH + range.start..HEADER_LENGTH + range.end,
             ) {
                 Ok(0) => break,
                 Ok(length) => {
@@ -170,26 +174,26 @@ impl SlotFile {
         for range in missing.iter() {
             buffer[get_indices(&range)].fill(0);
         }
-        Ok(missing)
+        Ok(Extent {
+            offset: extent.start,
+            bytes: buffer.into_bytes().slice(get_indices(&extent)),
+            missing,
+        })
     }
 }
 
 impl ReadSource for SlotFile {
     fn read_extent(&self, range: Range<u64>, bypasses_cache: bool) -> Result<Extent, SlotError> {
         let file = self.open_file()?;
-        let length = (range.end - range.start) as usize;
-        let mut buffer = Buffer::acquire(length);
-        let missing = self.fill_buffer(&mut buffer, range.start, |buffer, offset| {
-            if bypasses_cache && let Some(result) = read_uncached(&self.get_path(), buffer, offset)
+        self.fill_extent(range, |sectors, range| {
+            if bypasses_cache
+                && let Some(result) = read_uncached(&self.get_path(), sectors, range.clone())
             {
                 return result;
             }
-            file.as_reader().read_at(buffer, offset)
-        })?;
-        Ok(Extent {
-            offset: range.start,
-            bytes: buffer.into_bytes(),
-            missing,
+            let start = (range.start - expand_to_sectors(&range).start) as usize;
+            let buffer = &mut sectors[start..][..(range.end - range.start) as usize];
+            file.as_reader().read_at(buffer, range.start)
         })
     }
 }

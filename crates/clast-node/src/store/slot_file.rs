@@ -306,7 +306,7 @@ impl SlotFile {
     /// Writes the concatenated `records` to `file` at `offset` in record space. Does not sync.
     ///
     /// Direct I/O saves the allocation of cache pages, a copy and the write-back, and keeps ingest
-    /// from evicting what is being read. It needs aligned buffers and 512-byte logical sectors.
+    /// from evicting what is being read.
     pub(super) fn write_records(
         &self,
         file: &DiskFile,
@@ -322,7 +322,7 @@ impl SlotFile {
         let is_large = |bytes: &[u8]| bytes.len() >= MIN_DIRECT_WRITE_LENGTH;
         for run in records.chunk_by(|left, right| is_large(left) == is_large(right)) {
             let direct_result =
-                is_large(run[0]).then(|| disk::write_direct(&self.get_path(), run, position));
+                is_large(run[0]).then(|| file.write_direct(&self.get_path(), run, position));
             match direct_result {
                 Some(Ok(())) => Ok(()),
                 Some(Err(error)) if error.kind() != io::ErrorKind::InvalidInput => Err(error),

@@ -1,20 +1,21 @@
 //! Direct reads for chains, audits and probes.
 //!
 //! They read each byte once. Caching it would cost a page allocation and a copy, and would evict
-//! what clients are reading.
+//! what clients are reading. A cached copy would also hide damage to the medium from an audit.
 
 use std::fs::File;
-use std::io::{self, IoSliceMut};
+use std::io::{self};
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use rustix::fs::{Advice, OFlags, SeekFrom, fadvise, fcntl_setfl, seek};
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use rustix::io::Errno;
 
-use super::disk::is_media_error;
+use super::disk::{expand_to_sectors, is_media_error, open_direct};
 
-const MIN_DIRECT_LENGTH: usize = 64 << 10;
+const MIN_DIRECT_LENGTH: u64 = 64 << 10;
 const PROBE_LENGTH: usize = 4096;
 /// The largest unit of the page cache. The kernel evicts only whole units.
 const MAX_FOLIO_LENGTH: u64 = 2 << 20;
@@ -56,25 +57,25 @@ pub fn read_probe_block(path: &Path, offset: u64) -> io::Result<()> {
     }
 }
 
-/// Reads into `buffer` at `offset` with direct I/O, and returns the number of bytes read. Blocks.
+/// Reads the whole sectors that contain `range` into `sectors` with direct I/O, and returns the
+/// number of bytes that it read of `range`. Blocks.
 ///
-/// Returns `None` if the range is short or cached, or if direct I/O is not possible.
-pub fn read_uncached(path: &Path, buffer: &mut [u8], offset: u64) -> Option<io::Result<usize>> {
-    if buffer.len() < MIN_DIRECT_LENGTH {
+/// Returns `None` if the range is short, or if direct I/O is not possible.
+pub fn read_uncached(
+    path: &Path,
+    sectors: &mut [u8],
+    range: Range<u64>,
+) -> Option<io::Result<usize>> {
+    if range.end - range.start < MIN_DIRECT_LENGTH {
         return None;
     }
-    let file = File::open(path).ok()?;
-    // A miss then loads only the sampled page, which a later sample is unlikely to hit.
-    fadvise(&file, 0, None, Advice::Random).ok()?;
-    let sample_offset = offset + rand::random_range(0..buffer.len() as u64);
-    let mut byte = [0];
-    let slices = &mut [IoSliceMut::new(&mut byte)];
-    if preadv2(&file, slices, sample_offset, ReadWriteFlags::NOWAIT) != Err(Errno::AGAIN) {
-        return None;
-    }
-    fcntl_setfl(&file, OFlags::DIRECT).ok()?;
-    match file.read_at(buffer, offset) {
-        Err(error) if !is_media_error(&error) => None,
-        result => Some(result),
+    let file = open_direct(File::options().read(true), path).ok()?;
+    let offset = expand_to_sectors(&range).start;
+    match file.read_at(sectors, offset) {
+        Ok(length) => {
+            let end = (offset + length as u64).clamp(range.start, range.end);
+            Some(Ok((end - range.start) as usize))
+        }
+        Err(error) => is_media_error(&error).then_some(Err(error)),
     }
 }

@@ -1,5 +1,3 @@
-use std::fs::File;
-use std::io::IoSliceMut;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -11,8 +9,6 @@ use clast_protocol::{
     IoClass, ListSlots, Probe, Recode, RepairTraffic, SlotError,
 };
 use clast_rpc::{Activation, FormatVersion, Router};
-use rustix::fs::{Advice, fadvise};
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 use crate::support::{
     PROFILE, TIMEOUT, TestNetwork, TestNode, TestVolume, alter_record, create_slot_id,
@@ -33,7 +29,7 @@ impl TestChain {
         Self::start_local_in(TestNetwork::new(), volume).await
     }
 
-    async fn start_local_in(network: TestNetwork, volume: TestVolume) -> Self {
+    pub async fn start_local_in(network: TestNetwork, volume: TestVolume) -> Self {
         let row = combine_rows(&[17, 99], &[volume.matrix.row(1), volume.matrix.row(2)]);
         Self::start(network, volume, 1..3, &[row]).await
     }
@@ -91,7 +87,7 @@ impl TestChain {
     }
 
     /// Makes hop `index` a source, and gives its weights to the next hop, which must combine.
-    fn convert_to_source(&mut self, index: usize) {
+    pub fn convert_to_source(&mut self, index: usize) {
         let weights = std::mem::take(&mut self.plan.hops[index].weights);
         for (row, mut merged) in self.plan.hops[index + 1].weights.iter_mut().zip(weights) {
             merged.extend(row.last());
@@ -298,42 +294,6 @@ async fn sources_send_one_row_and_their_receiver_checks_it() {
             matches!(result, Err(ChainError::BadEdge { sender, .. }) if sender == source),
             "{result:?}"
         );
-    }
-}
-
-/// Evicts `file` from the page cache, and returns whether most of it was not cached.
-fn evict_file(file: &File) -> bool {
-    const SAMPLE_COUNT: u64 = 16;
-    let step = file.metadata().unwrap().len() / SAMPLE_COUNT;
-    fadvise(file, 0, None, Advice::Random).unwrap();
-    let is_miss = |index: &u64| {
-        let mut byte = [0];
-        let slices = &mut [IoSliceMut::new(&mut byte)];
-        preadv2(file, slices, index * step, ReadWriteFlags::NOWAIT) == Err(Errno::AGAIN)
-    };
-    let miss_count = (0..SAMPLE_COUNT).filter(is_miss).count() as u64;
-    fadvise(file, 0, None, Advice::DontNeed).unwrap();
-    miss_count > SAMPLE_COUNT / 2
-}
-
-#[tokio::test]
-async fn helpers_read_uncached_records_without_caching_them() {
-    // The system's temporary directory may be a tmpfs, where nothing is read directly.
-    let network = TestNetwork::new_in(env!("CARGO_TARGET_TMPDIR").as_ref());
-    let mut chain = TestChain::start_local_in(network, TestVolume::new(&[262_144; 24])).await;
-    chain.convert_to_source(0);
-    for (helper, hop) in chain.helpers.iter().zip(&chain.plan.hops) {
-        let file = File::open(helper.get_slot_path(hop.slot_file)).unwrap();
-        evict_file(&file);
-        // A thread that is preempted while it samples the cache can find the page loaded.
-        for attempt_index in 0.. {
-            assert!(attempt_index < 20, "every run cached the slot file");
-            chain.run_plan().await.unwrap();
-            chain.assert_restored().await;
-            if evict_file(&file) {
-                break;
-            }
-        }
     }
 }
 

@@ -3,6 +3,7 @@
 mod appends;
 mod audits;
 mod chains;
+mod devices;
 mod directories;
 mod lost_files;
 mod queues;

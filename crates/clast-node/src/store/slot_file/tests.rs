@@ -14,6 +14,7 @@ use clast_rpc::Role;
 use tempfile::TempDir;
 
 use super::*;
+use crate::store::queue::Extent;
 
 const DESCRIPTOR_LIMIT: usize = 4;
 
@@ -166,18 +167,18 @@ fn read_with_bad_sectors(
     slot: &SlotFile,
     bad: &RangeSet,
 ) -> Result<(Vec<Range<u64>>, usize), SlotError> {
-    let (mut buffer, mut error_count) = (vec![9; 16 << 20], 0);
-    slot.publish_length(buffer.len() as u64);
-    let missing = slot.fill_buffer(&mut buffer, 0, |buffer, offset| {
-        buffer.fill(1);
-        if bad.overlaps(&(offset..offset + buffer.len() as u64)) {
+    let mut error_count = 0;
+    slot.publish_length(16 << 20);
+    let Extent { bytes, missing, .. } = slot.fill_extent(0..16 << 20, |sectors, range| {
+        sectors.fill(1);
+        if bad.overlaps(&range) {
             error_count += 1;
             return Err(rustix::io::Errno::IO.into());
         }
-        Ok(buffer.len())
+        Ok(range.count())
     })?;
-    for offset in (0..buffer.len()).step_by(512) {
-        assert_eq!(buffer[offset], u8::from(!missing.contains(offset as u64)));
+    for offset in (0..16 << 20).step_by(512) {
+        assert_eq!(bytes[offset], u8::from(!missing.contains(offset as u64)));
     }
     let to_file_range = |range: Range<u64>| range.start + HEADER_LENGTH..range.end + HEADER_LENGTH;
     Ok((missing.iter().map(to_file_range).collect(), error_count))
