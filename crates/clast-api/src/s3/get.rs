@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use clast_gateway::Gateway;
 use clast_metadata::Manifest;
+use clast_stripes::read::RangeEnd;
 use futures::TryStreamExt;
 use http::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE};
 use http::{HeaderMap, StatusCode};
@@ -33,10 +34,19 @@ pub(super) async fn get_object(
         prepare_response(&request, &manifest, input.range, input.part_number)?;
     let metadata = Some(select_user_metadata(&manifest, &mut headers));
 
+    let range_end = match input.range {
+        Some(dto::Range::Int { last: None, .. }) => RangeEnd::Open,
+        _ => RangeEnd::Closed,
+    };
     // This waits for the first chunk, so an unreadable object gets a 503 and not a broken body.
     let stream = gateway
         .reader()
-        .read_range(manifest.stripes.clone(), range, get_access_key(&request))
+        .open_download(
+            manifest.stripes.clone(),
+            range,
+            range_end,
+            get_access_key(&request),
+        )
         .await
         .map_s3_error()?;
     update_record(|record| record.mark_file_data());

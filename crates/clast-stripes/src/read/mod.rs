@@ -61,6 +61,7 @@ use prometheus_client::registry::Registry;
 pub use self::disk_cache::DiskCacheConfig;
 pub use self::export::ExportError;
 pub use self::replacement::is_released;
+pub use self::stream::RangeEnd;
 pub use self::window::get_record_range;
 use self::window::{ChunkRead, collect_indices};
 use self::{
@@ -161,6 +162,17 @@ impl Reader {
         range: Range<u64>,
         access_key: &str,
     ) -> Result<ReadStream, ReadError> {
+        (self.open_download(stripes, range, RangeEnd::Closed, access_key)).await
+    }
+
+    /// Like [`Self::read_range`], with a read-ahead that suits `range_end`.
+    pub async fn open_download(
+        &self,
+        stripes: StripeList,
+        range: Range<u64>,
+        range_end: RangeEnd,
+        access_key: &str,
+    ) -> Result<ReadStream, ReadError> {
         let access_key = Arc::<str>::from(access_key);
         let segments = self.split_segments(stripes.clone(), range.clone())?;
         let (metrics, start_time) = (self.metrics(), Instant::now());
@@ -174,7 +186,7 @@ impl Reader {
                 &access_key,
                 range.end - range.start,
             )?;
-            let stream = stream::open_stream(self, segments, access_key.clone()).await?;
+            let stream = stream::open_stream(self, segments, range_end, access_key.clone()).await?;
             opening.record_success();
             Ok(self.register_download(stream, stripes, range, access_key, send_buffer))
         };

@@ -85,6 +85,16 @@ impl SegmentCursor {
         })
     }
 
+    /// Returns the next segment and the cursor after it. The segment ends with the first run that
+    /// makes it longer than `max_length`.
+    pub fn peek_segment(&self, max_length: usize) -> Option<(Segment, Self)> {
+        let mut cursor = self.clone();
+        cursor.max_length = max_length.min(self.max_length);
+        let segment = cursor.next()?;
+        cursor.max_length = self.max_length;
+        Some((segment, cursor))
+    }
+
     /// Iterates over the unread stripes, with the file offset of each.
     pub fn iter_stripes(&self) -> impl Iterator<Item = (u64, &Stripe)> {
         self.stripes.iter_range(self.remaining.clone())

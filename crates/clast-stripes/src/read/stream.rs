@@ -3,10 +3,12 @@
 //! The read-ahead window grows while the client waits for the nodes and shrinks while fetched
 //! segments wait for the client, so a slow download holds little memory. Each segment that is read
 //! ahead has its own task, which spreads the hashing of one download over several cores.
+//!
+//! A client that names no end for its range may close the connection at any time, as a file-like
+//! reader does at each seek. Its segments and its window start small, and grow with what it has taken.
 
 use std::{
     collections::{HashSet, VecDeque},
-    iter::Peekable,
     sync::Arc,
 };
 
@@ -22,16 +24,29 @@ use super::{
     segment::{Segment, SegmentCursor},
 };
 
+/// The shortest segment of an open range. A hard disk reads it in a third of the time of its seek.
+const MIN_SEGMENT_LENGTH: usize = 512 << 10;
 const MIN_WINDOW: usize = 4 << 20;
 const INITIAL_WINDOW: usize = 8 << 20;
 const MAX_WINDOW: usize = 64 << 20;
 
+/// What a client has said about the length that it will read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RangeEnd {
+    /// It has asked for a whole file, or for a range with an end.
+    Closed,
+    /// It has named only the start.
+    Open,
+}
+
 pub(super) async fn open_stream(
     reader: &Reader,
-    mut segments: SegmentCursor,
+    segments: SegmentCursor,
+    range_end: RangeEnd,
     access_key: Arc<str>,
 ) -> Result<ReadStream, ReadError> {
-    let Some(first_segment) = segments.next() else {
+    let mut read_ahead = ReadAhead::new(reader, segments, range_end, access_key.clone());
+    let Some(first_segment) = read_ahead.take_segment() else {
         return Ok(Box::pin(stream::empty()));
     };
     let permit = reader
@@ -39,9 +54,9 @@ pub(super) async fn open_stream(
         .admit_request(&access_key, first_segment.get_memory_cost())
         .await
         .ok_or(ReadError::SlowDown)?;
-    let later_segments = segments.clone();
-    let mut read_ahead = ReadAhead::new(reader, segments, access_key);
+    let later_segments = read_ahead.segments.clone();
     read_ahead.fill_window();
+    read_ahead.record_consumption(first_segment.get_memory_cost());
     let origin = read_ahead.get_origin(ReadOrigin::NewRequest);
     let first_read = reader.fetcher.clone().read_segment(first_segment, origin);
     let mut received = vec![(first_read.await?, permit)];
@@ -57,7 +72,7 @@ pub(super) fn resume_stream(
     segments: SegmentCursor,
     access_key: Arc<str>,
 ) -> ReadStream {
-    Box::pin(ReadAhead::new(reader, segments, access_key).into_stream())
+    Box::pin(ReadAhead::new(reader, segments, RangeEnd::Closed, access_key).into_stream())
 }
 
 /// Releases `permit` in step with the buffers that the client takes.
@@ -84,12 +99,15 @@ fn adjust_window(window: usize, memory_cost: usize, is_finished: bool) -> usize 
 
 struct ReadAhead {
     fetcher: Arc<Fetcher>,
-    segments: Peekable<SegmentCursor>,
+    segments: SegmentCursor,
     admission: Arc<Admission>,
     access_key: Arc<str>,
     pending: VecDeque<PendingSegment>,
     /// No segment starts while this many bytes are pending.
     window: usize,
+    /// The bytes that the client will have taken when it asks for the next segment, if its range is
+    /// open, and otherwise `usize::MAX`. It limits the window, and half of it limits a segment.
+    consumed_length: usize,
 }
 
 struct PendingSegment {
@@ -99,15 +117,39 @@ struct PendingSegment {
 }
 
 impl ReadAhead {
-    fn new(reader: &Reader, segments: SegmentCursor, access_key: Arc<str>) -> Self {
+    fn new(
+        reader: &Reader,
+        segments: SegmentCursor,
+        range_end: RangeEnd,
+        access_key: Arc<str>,
+    ) -> Self {
         Self {
             fetcher: reader.fetcher.clone(),
-            segments: segments.peekable(),
+            segments,
             admission: reader.admission.clone(),
             access_key,
             pending: VecDeque::new(),
             window: INITIAL_WINDOW,
+            consumed_length: match range_end {
+                RangeEnd::Closed => usize::MAX,
+                RangeEnd::Open => 0,
+            },
         }
+    }
+
+    fn record_consumption(&mut self, length: usize) {
+        self.consumed_length = self.consumed_length.saturating_add(length);
+    }
+
+    fn peek_segment(&self) -> Option<(Segment, SegmentCursor)> {
+        self.segments
+            .peek_segment((self.consumed_length / 2).max(MIN_SEGMENT_LENGTH))
+    }
+
+    fn take_segment(&mut self) -> Option<Segment> {
+        let segment;
+        (segment, self.segments) = self.peek_segment()?;
+        Some(segment)
     }
 
     /// Returns `client_origin`, unless the gateway reads for itself.
@@ -167,11 +209,12 @@ impl ReadAhead {
             .iter()
             .map(|segment| segment.memory_cost)
             .sum::<usize>()
-            < self.window
-            && let Some(cost) = self.segments.peek().map(Segment::get_memory_cost)
+            < self.window.min(self.consumed_length)
+            && let Some((segment, later_segments)) = self.peek_segment()
+            && let cost = segment.get_memory_cost()
             && let Some(permit) = self.admission.try_admit_read_ahead(&self.access_key, cost)
-            && let Some(segment) = self.segments.next()
         {
+            self.segments = later_segments;
             self.pending.push_back(self.spawn_read(segment, permit));
         }
     }
@@ -212,7 +255,7 @@ impl ReadAhead {
         let current = match self.pending.pop_front() {
             Some(current) => current,
             None => {
-                let Some(segment) = self.segments.next() else {
+                let Some(segment) = self.take_segment() else {
                     return Ok(None);
                 };
                 let cost = segment.get_memory_cost();
@@ -225,6 +268,7 @@ impl ReadAhead {
         };
         self.window = adjust_window(self.window, current.memory_cost, current.task.is_finished());
         self.fill_window();
+        self.record_consumption(current.memory_cost);
         let result = current.task.await;
         let buffers = result.map_err(|error| ReadError::Unavailable(error.to_string()))??;
         Ok(Some((buffers, current.permit)))

@@ -3,7 +3,7 @@
 #[cfg(feature = "fault-injection")]
 mod recoded;
 
-use std::{fs, os::unix::fs::FileExt};
+use std::{fs, os::unix::fs::FileExt, time::Duration};
 
 use bytes::Bytes;
 use clast_client::{Client, ClientConfig, Request};
@@ -126,6 +126,50 @@ async fn default_profile_reads_survive_ten_losses_and_recover_from_more() {
     })
     .await;
     fixture.assert_object_readable().await;
+}
+
+#[tokio::test]
+async fn open_range_is_fetched_in_proportion_to_what_the_client_takes() {
+    let cluster = TestCluster::start(crate::PROGRAM, &[&NO_CACHE[..], &NO_REPAIR].concat());
+    let fixture = Fixture::store_object(cluster, 80 << 20).await;
+    let build_request = |start: usize| {
+        Request::for_object(Method::GET, BUCKET, KEY)
+            .with_header("range", format!("bytes={start}-"))
+    };
+    let (request, first_bytes) = (build_request(1000), tokio::sync::Notify::new());
+    tokio::select! {
+        result = fixture.client.stream_response(&request, |_| first_bytes.notify_one()) => panic!("{result:?}"),
+        () = first_bytes.notified() => {}
+    }
+    // The connection is closed now, but its buffers may have taken a few MiB.
+    let mut counts = [0; 2];
+    wait_until("the download has ended", async || {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let symbol_count = fixture.get_read_counter("symbols").await;
+        let new_counts = [
+            fixture.get_read_counter("served_bytes").await,
+            symbol_count << 17,
+        ];
+        std::mem::replace(&mut counts, new_counts) == new_counts
+    })
+    .await;
+    let [served_length, fetched_length] = counts;
+    assert!(
+        (served_length..=3 * served_length + (4 << 20)).contains(&fetched_length),
+        "{fetched_length} bytes were fetched for {served_length}"
+    );
+
+    for start in [0, 1000, (31 << 20) + 1, (80 << 20) - 1] {
+        let response = fixture
+            .client
+            .send_request(&build_request(start))
+            .await
+            .unwrap();
+        assert!(
+            response.body() == &fixture.content[start..],
+            "the range from {start} differs"
+        );
+    }
 }
 
 #[tokio::test]
