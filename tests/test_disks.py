@@ -184,6 +184,38 @@ def test_a_slow_disk_is_reported_and_its_slots_count(cluster, prometheus_url, di
         assert disk.sum_metric(f"clast_node_queue_{name}_total") > 0
 
 
+def test_reads_avoid_a_slow_disk_but_not_the_other_disk_of_its_node(cluster, client, unused_disks):
+    def is_slow_disk_named() -> bool:
+        notices = cluster.get_report("status")["notices"]
+        name = f"disk {disk.directory} of {disk.node} (since "
+        return any(name in notice["message"] for notice in notices)
+
+    def count_reads_by_disk(disk: Disk) -> list[float]:
+        """Read every key, and return the requests that this causes on each disk of the node."""
+        patterns = [
+            f'clast_node_queue_requests_total(?=.*"{directory}")(?=.*"client_read")'
+            for directory in (disk.directory.parent, disk.directory)
+        ]
+        initial_metrics = fetch_metrics(cluster)
+        assert all(read_object(client, "archive", key) == DATA for key in KEYS)
+        metrics = fetch_metrics(cluster)
+        return [
+            sum_series(metrics, pattern) - sum_series(initial_metrics, pattern)
+            for pattern in patterns
+        ]
+
+    def is_only_slow_disk_avoided() -> bool:
+        was_named = is_slow_disk_named()
+        other_count, slow_count = count_reads_by_disk(disk)
+        return was_named and slow_count == 0 and other_count >= healthy_counts[0]
+
+    disk = next(disk for disk in unused_disks if all(count_reads_by_disk(disk)))
+    unused_disks.remove(disk)
+    healthy_counts = count_reads_by_disk(disk)
+    with disk.inject_fault({"disk_delay_ms": 400}):
+        wait_until(is_only_slow_disk_avoided, "reads avoid only the slow disk")
+
+
 def test_a_disk_that_fails_a_write_is_reported_and_repaired(cluster, client, prometheus_url, disk):
     def write_and_check_state():
         client.put_object(Bucket="archive", Key=uuid.uuid4().hex, Body=DATA)

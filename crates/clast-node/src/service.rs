@@ -21,7 +21,7 @@ use clast_protocol::{
     RepairTraffic, RunChain, SlotError, SurveySlot,
 };
 use clast_raft::RaftClient;
-use clast_rpc::{Bundle, Client, Identity, Method, Payload, Router};
+use clast_rpc::{Bundle, Client, FormatVersion, Identity, Method, Payload, Router};
 use parking_lot::{Mutex, RwLock};
 
 use crate::audit;
@@ -299,8 +299,16 @@ impl StorageNode {
         let slot = self.get_slot(request.slot_file)?;
         RecordValidator::for_append(self.get_profile(), &request)
             .verify_records(records.clone(), request.offset)?;
-        slot.append_records(request.write_epoch, request.offset, records, request.class)
-            .await
+        let append =
+            slot.append_records(request.write_epoch, request.offset, records, request.class);
+        Ok(self.name_disk(&slot, append.await?))
+    }
+
+    /// Adds the disk of `slot` to `report`.
+    fn name_disk(&self, slot: &SlotFile, report: IoReport) -> IoReport {
+        let is_active = self.client.get_active_format() >= FormatVersion::NAMED_DISKS;
+        let disk = is_active.then(|| slot.get_disk_id());
+        IoReport { disk, ..report }
     }
 
     pub(crate) async fn deallocate_ranges(&self, request: Deallocate) -> Result<(), SlotError> {
@@ -328,10 +336,11 @@ impl StorageNode {
             let message = format!("read length {length} exceeds {max_length}");
             return Err(SlotError::InvalidRequest { message });
         }
-        let (bytes, report) = self.get_slot(slot_file)?.read_range(class, range).await?;
+        let slot = self.get_slot(slot_file)?;
+        let (bytes, report) = slot.read_range(class, range).await?;
         #[cfg(feature = "fault-injection")]
         let bytes = crate::forgery::intercept_read(self.get_profile(), bytes)?;
-        Ok((bytes, report))
+        Ok((bytes, self.name_disk(&slot, report)))
     }
 
     async fn audit_span(&self, request: Audit) -> Result<(AuditReport, Vec<u8>), SlotError> {

@@ -69,15 +69,17 @@ impl FormatVersion {
     pub const DATED_CHANGES: Self = Self(20);
     /// The availability trees, and the index of the secondary rows by time.
     pub const DERIVED_INDICES: Self = Self(21);
+    /// The responses to reads and appends name their disk.
+    pub const NAMED_DISKS: Self = Self(22);
     /// Volumes with the grid layout, and the setting `layout`.
-    pub const GRID_LAYOUT: Self = Self(22);
+    pub const GRID_LAYOUT: Self = Self(23);
 
     /// The oldest version in which a cluster runs. A peer that does not support it is refused, so a
     /// gateway activates it without asking. Earlier versions remain only in stored data and logs.
     pub const OLDEST_RUNNING: Self = Self::V18;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::DERIVED_INDICES;
+    pub const LATEST: Self = Self::NAMED_DISKS;
 }
 
 impl fmt::Display for FormatVersion {

@@ -188,6 +188,10 @@ impl SlotFile {
         &self.directory
     }
 
+    pub fn get_disk_id(&self) -> clast_planner::DiskId {
+        self.directory.identity().id
+    }
+
     pub(super) fn queue(&self) -> &DiskQueue {
         self.directory.queue()
     }
