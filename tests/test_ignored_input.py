@@ -109,10 +109,13 @@ def test_buckets_are_filtered_by_region(cluster, client, bucket):
 
 
 def test_bucket_with_an_unsupported_configuration_is_not_created(client):
-    configuration = {"Bucket": {"Type": "Directory"}}
-    with expect_error(501, "NotImplemented"):
-        client.create_bucket(Bucket="configured", CreateBucketConfiguration=configuration)
+    tags = [{"Key": "project", "Value": "test"}]
+    for configuration in [{"Bucket": {"Type": "Directory"}}, {"Tags": tags}]:
+        with expect_error(501, "NotImplemented"):
+            client.create_bucket(Bucket="configured", CreateBucketConfiguration=configuration)
     assert not client.list_buckets(Prefix="configured")["Buckets"]
+    configuration = {"LocationConstraint": "eu-north-1"}
+    client.create_bucket(Bucket="configured", CreateBucketConfiguration=configuration)
 
 
 def test_admin_api_refuses_an_unknown_parameter(cluster, bucket):

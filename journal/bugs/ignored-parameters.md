@@ -5,13 +5,13 @@ operations checked for others.
 
 Every operation now has an allow-list of query parameters, and an unlisted operation accepts none. `x-amz-*` headers have one allow-list instead of the former deny-list. It is not
 per operation, because clients repeat the headers of an upload on its parts and its completion. A comparison with botocore's model also showed that `x-amz-expected-bucket-owner`,
-`x-amz-if-match-initiated-time` and ListBuckets' `bucket-region` were ignored, and the admin API ignored every unknown query parameter.
+`x-amz-if-match-initiated-time`, ListBuckets' `bucket-region` and CreateBucket's tags were ignored, and the admin API ignored every unknown query parameter.
 
 | Still accepted without an effect | Why |
 |---|---|
 | `metadata` in ListObjectsV2 | minio-go can send it to any server |
 | `x-amz-storage-class` | The manual has always said that the class is `STANDARD` |
-| `Tags` in the body of CreateBucket | s3s drops the element before a handler runs. GetBucketTagging gets 501 |
+| Unknown fields in the JSON body of some admin commands | Not examined |
 
 `tests/test_ignored_input.py` tests each operation.
 

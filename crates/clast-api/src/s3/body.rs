@@ -17,7 +17,7 @@ use crate::accounting::{limit_upload_rate, update_record};
 use crate::request_body::BodyMonitor;
 
 /// Returns the declared length of the body without aws-chunked framing.
-fn find_content_length(headers: &HeaderMap) -> Option<u64> {
+pub(super) fn find_content_length(headers: &HeaderMap) -> Option<u64> {
     get_header(headers, X_AMZ_DECODED_CONTENT_LENGTH)
         .or_else(|| get_header(headers, CONTENT_LENGTH))
         .and_then(|length| length.parse().ok())

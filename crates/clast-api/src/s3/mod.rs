@@ -130,7 +130,8 @@ impl SignedService {
     }
 
     async fn run_operation(&self, request: HttpRequest) -> S3Result<HttpResponse> {
-        let request = verify_signature_v2(request, &self.domains, &self.authorizer).await?;
+        let mut request = verify_signature_v2(request, &self.domains, &self.authorizer).await?;
+        unsupported::reject_bucket_tags(&mut request, &self.domains).await?;
         let monitor = request.extensions().get::<Arc<BodyMonitor>>().cloned();
         let result = call_service(&self.service, request).await;
         if let Some(error) = monitor.and_then(|monitor| monitor.get_violation()) {

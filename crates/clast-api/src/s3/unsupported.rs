@@ -1,8 +1,10 @@
 //! Refuses requests for features that Clast lacks, so that none of them gets a false success.
 
-use http::{HeaderMap, Uri};
-use s3s::{S3Result, s3_error};
+use http::{HeaderMap, Method, Uri};
+use s3s::{HttpRequest, S3Result, s3_error};
 
+use super::addressing::Domains;
+use super::body::find_content_length;
 use super::error::ErrorDetails;
 use super::guard::SIGNATURE_V2_PARAMETERS;
 use super::header_parameters::is_header_parameter;
@@ -47,6 +49,8 @@ const INERT_HEADERS: [&str; 13] = [
     "user-agent",
 ];
 const HEADER_PREFIXES: [&str; 3] = ["checksum-", "meta-", "sdk-"];
+/// Exceeds the length of the 50 tags that S3 allows for a bucket.
+const MAX_BUCKET_CONFIGURATION_LENGTH: usize = 128 << 10;
 
 /// Fails if `headers` have an `x-amz-*` header that is not known to be implemented or inert.
 pub(super) fn reject_unsupported_headers(headers: &HeaderMap) -> S3Result<()> {
@@ -85,6 +89,28 @@ pub(super) fn reject_write_ranges(operation: &str, headers: &HeaderMap) -> S3Res
             s3_error!(NotImplemented, "{operation} does not support {name}")
                 .with_field("Header", name),
         );
+    }
+    Ok(())
+}
+
+/// s3s drops the tags in the body of a CreateBucket before any handler can see them.
+pub(super) async fn reject_bucket_tags(
+    request: &mut HttpRequest,
+    domains: &Domains,
+) -> S3Result<()> {
+    let (headers, uri) = (request.headers(), request.uri());
+    if request.method() != Method::PUT
+        || !(find_content_length(headers))
+            .is_some_and(|length| (1..=MAX_BUCKET_CONFIGURATION_LENGTH as u64).contains(&length))
+        || !domains.split_address(headers, uri).1.is_empty()
+    {
+        return Ok(());
+    }
+    let read = (request.body_mut()).store_all_limited(MAX_BUCKET_CONFIGURATION_LENGTH);
+    let document =
+        (read.await).map_err(|error| s3_error!(IncompleteBody, "cannot read the body: {error}"))?;
+    if String::from_utf8_lossy(&document).contains("<Tag>") {
+        return Err(s3_error!(NotImplemented, "a bucket cannot have tags"));
     }
     Ok(())
 }
