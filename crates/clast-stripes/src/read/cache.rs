@@ -8,18 +8,20 @@
 //! Whether a fetch fails depends on its addresses and on all its symbols. So a read joins only fetches
 //! of its own addresses, and accepts the failure only of one that needs nothing else.
 
+mod frequency;
+
 use std::{collections::HashMap, sync::Arc};
 
 use clast_buffer::Buffer;
-use clast_codec::{Hash, Profile};
+use clast_codec::Hash;
 use clast_planner::stripe::MAX_DEPTH;
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared, WeakShared, try_join_all},
 };
 use parking_lot::Mutex;
-use quick_cache::{Weighter, sync::Cache};
 
+use self::frequency::FrequencyCache;
 use super::{
     ReadError,
     window::{ChunkRead, Symbol, SymbolMap, copy_symbol, iter_indices},
@@ -27,7 +29,6 @@ use super::{
 
 /// Covers the record header and padding that share a symbol's buffer.
 const RECORD_OVERHEAD: usize = 2 << 10;
-const ESTIMATED_SYMBOLS_PER_RUN: usize = 8;
 
 /// [`ChunkRead::stripe_key`] and a symbol index.
 type RunKey = (Hash, usize);
@@ -36,22 +37,16 @@ type CachedRun = Arc<[(Hash, Symbol)]>;
 type FetchFuture = BoxFuture<'static, Result<Arc<SymbolMap>, ReadError>>;
 type JoinedFetch = (Arc<[ChunkRead]>, Shared<FetchFuture>);
 
-#[derive(Clone)]
-struct RunWeighter;
-
-impl Weighter<RunKey, CachedRun> for RunWeighter {
-    fn weight(&self, _: &RunKey, run: &CachedRun) -> u64 {
-        let length = run
-            .iter()
-            .map(|(_, symbol)| symbol.bytes.len() + RECORD_OVERHEAD)
-            .sum();
-        let hash_lengths = run.iter().map(|(_, symbol)| size_of_val(&*symbol.hashes));
-        (Buffer::get_allocation_size(length) + hash_lengths.sum::<usize>()) as u64
-    }
+fn compute_weight(run: &[(Hash, Symbol)]) -> u64 {
+    let lengths = run
+        .iter()
+        .map(|(_, symbol)| symbol.bytes.len() + RECORD_OVERHEAD);
+    let hash_lengths = run.iter().map(|(_, symbol)| size_of_val(&*symbol.hashes));
+    (Buffer::get_allocation_size(lengths.sum()) + hash_lengths.sum::<usize>()) as u64
 }
 
 pub(super) struct RunCache {
-    runs: Cache<RunKey, CachedRun, RunWeighter>,
+    runs: Mutex<FrequencyCache<RunKey, CachedRun>>,
     /// By stripe key. Any waiting read drives a fetch, and the last one to leave cancels it.
     fetches: Mutex<HashMap<Hash, Vec<RunningFetch>>>,
 }
@@ -109,13 +104,15 @@ impl FetchRegistration {
                     }
                     (read.chunk.hash, symbol)
                 }));
+                let mut runs = self.cache.runs.lock();
                 // Stripes that begin with equal chunks share an entry, which must not grow forever.
-                if let Some(cached) = self.cache.runs.peek(&(stripe_key, index))
+                if let Some(cached) = runs.peek_value(&(stripe_key, index))
                     && cached.len() + run.len() <= MAX_DEPTH
                 {
-                    run.extend_from_slice(&cached);
+                    run.extend_from_slice(cached);
                 }
-                self.cache.runs.insert((stripe_key, index), run.into());
+                let weight = compute_weight(&run);
+                runs.offer_value((stripe_key, index), run.into(), weight);
             }
         }
         Arc::new(symbols)
@@ -123,14 +120,9 @@ impl FetchRegistration {
 }
 
 impl RunCache {
-    pub fn new(profile: Profile, capacity: u64) -> Self {
-        let run_length = ESTIMATED_SYMBOLS_PER_RUN * profile.max_symbol_length();
+    pub fn new(capacity: u64) -> Self {
         Self {
-            runs: Cache::with_weighter(
-                (capacity as usize).div_ceil(run_length),
-                capacity,
-                RunWeighter,
-            ),
+            runs: Mutex::new(FrequencyCache::new(capacity)),
             fetches: Mutex::default(),
         }
     }
@@ -167,10 +159,10 @@ impl RunCache {
 
     /// Returns the cached symbols of `reads`, and removes them from `reads`.
     fn take_cached_symbols(&self, reads: &mut [ChunkRead]) -> SymbolMap {
-        let mut symbols = SymbolMap::new();
+        let (mut symbols, mut runs) = (SymbolMap::new(), self.runs.lock());
         for reads in reads.chunk_by_mut(|left, right| left.stripe_key == right.stripe_key) {
             for index in iter_indices(reads.iter().fold(0, |set, read| set | read.symbols)) {
-                let Some(run) = self.runs.get(&(reads[0].stripe_key, index)) else {
+                let Some(run) = runs.request_value((reads[0].stripe_key, index)) else {
                     continue;
                 };
                 for read in reads
@@ -288,10 +280,7 @@ mod tests {
 
     #[tokio::test]
     async fn each_symbol_is_fetched_once_even_if_its_first_reader_is_cancelled() {
-        let (cache, log) = (
-            Arc::new(RunCache::new(Profile::DEFAULT, 64 << 20)),
-            FetchLog::default(),
-        );
+        let (cache, log) = (Arc::new(RunCache::new(64 << 20)), FetchLog::default());
         let mut first = Box::pin(read_symbols(&cache, &log, [0b0110, 0b0010]));
         let mut second = Box::pin(read_symbols(&cache, &log, [0b1101, 0b1101]));
         assert!(poll!(&mut first).is_pending() && poll!(&mut second).is_pending());
@@ -313,7 +302,7 @@ mod tests {
             (create_reads([1, 0]), true),
             (failing_reads, false),
         ] {
-            let cache = Arc::new(RunCache::new(Profile::DEFAULT, 64 << 20));
+            let cache = Arc::new(RunCache::new(64 << 20));
             let fail_fetch =
                 |_| tokio::task::yield_now().map(|()| Err(ReadError::Unavailable(String::new())));
             let (failure, result) = futures::join!(
@@ -327,10 +316,7 @@ mod tests {
 
     #[tokio::test]
     async fn failed_or_cancelled_fetch_leaves_no_entry() {
-        let (cache, log) = (
-            Arc::new(RunCache::new(Profile::DEFAULT, 1)),
-            FetchLog::default(),
-        );
+        let (cache, log) = (Arc::new(RunCache::new(1)), FetchLog::default());
         let reads = create_reads([1, 0]);
         let failure = cache.get_or_fetch(&reads, |_| async { Err(ReadError::SlowDown) });
         assert_eq!(failure.await, Err(ReadError::SlowDown));

@@ -71,7 +71,7 @@ impl Fetcher {
             damage_reporter,
             metrics,
             budget: RecoveryBudget::new(recovery_memory_limit),
-            cache: (cache_size > 0).then(|| Arc::new(RunCache::new(cluster.profile, cache_size))),
+            cache: (cache_size > 0).then(|| Arc::new(RunCache::new(cache_size))),
             disk_cache: config
                 .disk_cache
                 .as_ref()
