@@ -14,15 +14,15 @@ def test_status_describes_the_cluster(cluster):
     assert "cluster" in [group["name"] for group in status["raft_groups"]]
 
 
-def test_stat_names_a_volume_on_48_nodes(cluster, client, bucket):
+def test_stat_names_a_volume_on_50_nodes(cluster, client, bucket):
     client.put_object(Bucket=bucket, Key="a b&c", Body=b"123456789")
     stat = get_report(cluster, f"stat?bucket={bucket}&key=a%20b%26c")
     assert (stat["size"], stat["part_sizes"], stat["crc64nvme"]) == (9, [9], "ae8b14860a799888")
     [volume_id] = stat["volumes"]
     assert volume_id in [volume["id"] for volume in get_report(cluster, "volumes")]
     slots = get_report(cluster, f"volumes/{volume_id}")["slots"]
-    assert len({slot["node"] for slot in slots}) == 48
-    assert [slot["group"] for slot in slots] == [index // 8 for index in range(48)]
+    assert len({slot["node"] for slot in slots}) == 50
+    assert [slot["group"] for slot in slots] == sorted([*range(6)] * 8 + [0, 1])
     assert {len(bytes.fromhex(slot["coefficients"])) for slot in slots} == {32}
 
 

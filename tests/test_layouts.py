@@ -8,7 +8,7 @@ import pytest
 from support.cluster import Cluster, start_cluster, wait_until
 from support.raw_http import read_metric
 from support.records import recover_cluster
-from support.s3 import MIB, NO_RETRIES, generate_bytes, read_object
+from support.s3 import MIB, NO_RETRIES, Upload, generate_bytes, read_object
 
 BUCKET = "archive"
 NO_REPAIR = ["--repair-delay", "10m", "--site-outage-delay", "10m"]
@@ -40,13 +40,18 @@ def set_layout(cluster: Cluster, layout: str) -> None:
 
 
 def test_grid_carries_reads_and_writes_through_the_loss_of_a_site(clast_binary, tmp_path):
-    options = ["--gateways", "1", "--cache-size", "0", "--layout", "grid", *NO_REPAIR]
+    options = ["--gateways", "1", "--cache-size", "0", *NO_REPAIR]
     with start_cluster(clast_binary, tmp_path, *options) as cluster:
         client, data = cluster.create_client(0, NO_RETRIES), generate_bytes(64 * MIB)
         client.create_bucket(Bucket=BUCKET)
         client.put_object(Bucket=BUCKET, Key="before", Body=data)
         [stripe] = cluster.get_report("stat", f"s3://{BUCKET}/before")["stripes"]
         assert stripe["depth"] == 16
+        # A part of half a stripe is not staged.
+        upload = Upload(client, BUCKET, "parts")
+        parts = upload.upload_parts([data[: 32 * MIB]])
+        assert {volume["class"] for volume in cluster.get_report("volume", "list")} == {"archive"}
+        upload.complete(parts)
         slots = get_volume(cluster, "before")["slots"]
         assert sorted(Counter(slot["site"] for slot in slots).values()) == [8, 8, 8, 8, 9, 9]
 
@@ -97,16 +102,17 @@ def test_both_layouts_are_recovered_with_minted_rows_and_ten_holders_absent(clas
             )  # fmt: skip
             assert (len(exported["files"]), exported["skipped_slots"]) == (SLOT_COUNTS[layout], [])
 
-        # A repair draws a fresh row for the last slot of each group.
+        # A repair draws a fresh row for a slot outside the cross groups.
         original = get_volume(cluster, "grid")["slots"]
         minted = [index for index, slot in enumerate(original) if slot["cross_group"] is None]
-        victims = list(
-            {original[index]["group"]: original[index]["node"] for index in minted}.values()
-        )
-        kill_nodes(cluster, victims)
-        wait_until(
-            lambda: cluster.get_report("status")["degraded_volume_count"] == 0, "repair is complete"
-        )
+        victims = []
+        for index in minted[-2:]:
+            victims.append(get_volume(cluster, "grid")["slots"][index]["node"])
+            kill_nodes(cluster, victims)
+            wait_until(
+                lambda: cluster.get_report("status")["degraded_volume_count"] == 0,
+                "repair is complete",
+            )
         repaired = get_volume(cluster, "grid")["slots"]
         changed = [
             index

@@ -154,7 +154,7 @@ def test_put_excludes_a_source_file_that_matches(cluster, client, bucket, tmp_pa
 def test_put_detects_a_change_that_keeps_the_modification_time(cluster, client, bucket, tmp_path):
     path = tmp_path / "mapped"
     with path.open("w+b") as file:
-        file.truncate(64 * MIB)
+        file.truncate(128 * MIB)
         mapping = mmap.mmap(file.fileno(), 0)
     mapping[: 4 * len(MARKER)] = 4 * MARKER
     times = (path.stat().st_atime_ns, path.stat().st_mtime_ns)

@@ -31,7 +31,10 @@ def test_default_profile_keeps_a_margin_of_two(cluster, client, bucket):
     slots = cluster.get_report("volume", "show", str(volume_id))["slots"]
     holders = [slot["node"] for slot in slots]
     assert run_stop_check(cluster, "--wait", *holders[:8]).returncode == 0
-    assert "loss_margin" in list_findings(cluster, *holders[:9])[0]
+    assert "loss_margin" in list_findings(cluster, *holders[1:10])[0]
+    # The first group has 9 slots, and the certificate covers 2 losses beyond any group.
+    assert "loss_margin" not in list_findings(cluster, *holders[:9])[0]
+    assert "loss_margin" in list_findings(cluster, *holders[:10])[0]
 
 
 def test_batches_cover_a_site_and_each_passes_the_check(cluster):

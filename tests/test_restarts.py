@@ -20,6 +20,7 @@ from support.s3 import MIB, Upload, generate_bytes, read_object
 @pytest.fixture(scope="module")
 def cluster(start_small_cluster):
     with start_small_cluster("--cache-size", "0") as cluster:
+        cluster.get_report("cluster", "set", "--max-stripe-depth", "8")
         yield cluster
 
 

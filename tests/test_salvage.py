@@ -16,7 +16,7 @@ SYMBOL_COUNT, SLOT_COUNT = 4, 9
 
 @pytest.fixture(scope="module")
 def cluster(start_small_cluster):
-    with start_small_cluster(node_count=9) as cluster:
+    with start_small_cluster("--layout", "groups", node_count=9) as cluster:
         yield cluster
 
 

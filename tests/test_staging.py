@@ -24,7 +24,7 @@ EXPECTED_DEPTHS = [8, 9]
 def cluster(start_small_cluster):
     """Its stripes are longer than the default parts of most clients."""
     with start_small_cluster("--cache-size", "0", profile="4,3,3,3,2MiB") as cluster:
-        cluster.get_report("cluster", "set", "--rebalance", "off")
+        cluster.get_report("cluster", "set", "--rebalance", "off", "--max-stripe-depth", "8")
         yield cluster
 
 
@@ -113,7 +113,8 @@ def test_boto3_upload_is_rewritten_and_its_copy_is_shared(cluster, client, bucke
 
 def test_long_parts_of_s3fs_and_clast_put_are_written_once(cluster, bucket, tmp_path):
     data, description = generate_bytes(65 * MIB), cluster.description
-    (tmp_path / "source").write_bytes(data)
+    long_data = generate_bytes(129 * MIB)
+    (tmp_path / "source").write_bytes(long_data)
     written_bytes = read_counter(cluster, "written_bytes")
     cluster.get_report("put", tmp_path / "source", f"s3://{bucket}/put")
     file_system = s3fs.S3FileSystem(
@@ -125,8 +126,8 @@ def test_long_parts_of_s3fs_and_clast_put_are_written_once(cluster, bucket, tmp_
         for offset in range(0, len(data), MIB):
             file.write(data[offset : offset + MIB])
     # The second part of s3fs has 15 MiB, and is written twice.
-    assert (read_counter(cluster, "written_bytes") - written_bytes) // MIB == 2 * 65 + 15
-    assert_stripes(cluster, bucket, "put", data, [8, 8, 8, 9])
+    assert (read_counter(cluster, "written_bytes") - written_bytes) // MIB == 129 + 65 + 15
+    assert_stripes(cluster, bucket, "put", long_data, [8] * 7 + [9])
     assert_stripes(cluster, bucket, "s3fs", data, [8, 8, 9, 8])
 
 

@@ -28,7 +28,7 @@ FIRST_GROUP, ALL_SLOTS = range(3), range(9)
 def cluster(start_small_cluster):
     options = ["--cache-size", "0", "--repair-delay", "10m", "--site-outage-delay", "10m"]
     with start_small_cluster(*options) as cluster:
-        cluster.get_report("cluster", "set", "--rebalance", "off")
+        cluster.get_report("cluster", "set", "--rebalance", "off", "--max-stripe-depth", "8")
         yield cluster
 
 

@@ -79,7 +79,7 @@ impl FormatVersion {
     pub const OLDEST_RUNNING: Self = Self::V18;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::NAMED_DISKS;
+    pub const LATEST: Self = Self::GRID_LAYOUT;
 }
 
 impl fmt::Display for FormatVersion {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clast_authority::Authority;
-use clast_codec::Profile;
+use clast_codec::{LayoutKind, Profile};
 use clast_gateway::status::StartupMonitor;
 use clast_gateway::{Gateway, GatewayConfig, UnregisteredGateway};
 use clast_harness::faults::{History, ViolationKind};
@@ -20,8 +20,8 @@ use clast_protocol::Probe;
 use clast_raft::RaftClient;
 use clast_raft::simulation::SimulatedGroups;
 use clast_rpc::{Bundle, Client, Payload, Peer, Role, Router};
-use rand::Rng;
 use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use serde_json::json;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
@@ -49,11 +49,22 @@ pub struct Parameters {
     cache_size: u64,
     repair_delay: Duration,
     repair_mode: RepairMode,
+    /// Volumes have no grid in two sites, or where `repair_mode` is fresh.
+    layout: LayoutKind,
+    /// Whether the first gateway's repairs are fresh, so that it opens no grid when the others do.
+    has_fresh_gateway: bool,
 }
 
 impl Parameters {
     pub fn draw(rng: &mut StdRng) -> Self {
+        let layout_choice = StdRng::from_rng(&mut rng.clone()).random_range(0..4);
         Self {
+            layout: if layout_choice == 0 {
+                LayoutKind::Groups
+            } else {
+                LayoutKind::Grid
+            },
+            has_fresh_gateway: layout_choice == 1,
             node_count: rng.random_range(12..=14),
             site_count: 2 * rng.random_range(1..=2),
             gateway_count: rng.random_range(2..=3),
@@ -138,7 +149,10 @@ impl Cluster {
             parameters.shard_count,
             members,
         );
-        let authority = Authority::generate(profile.group_layout(), parameters.shard_count)?;
+        let layout = profile
+            .get_layout(parameters.layout)
+            .expect("the small code has every layout");
+        let authority = Authority::generate(layout, parameters.shard_count)?;
         let observer = authority.issue(Role::Gateway, "observer", &parameters.get_site(0))?;
         let cluster: &Self = Box::leak(Box::new(Self {
             profile,
@@ -235,7 +249,10 @@ impl Cluster {
         config.volume_size = self.parameters.volume_size;
         config.repair_delay = self.parameters.repair_delay;
         config.site_outage_delay = 2 * self.parameters.repair_delay;
-        config.repair_mode = self.parameters.repair_mode;
+        config.repair_mode = match self.parameters.has_fresh_gateway && index == 0 {
+            true => RepairMode::Fresh,
+            false => self.parameters.repair_mode,
+        };
         Ok(config)
     }
 

@@ -42,7 +42,7 @@ pub fn select_layout(profile: Profile, kind: Option<LayoutKind>) -> anyhow::Resu
         Some(kind) => profile.get_layout(kind).with_context(|| {
             format!("--layout is {kind}, which only the default and the small profile have")
         }),
-        None => Ok(profile.group_layout()),
+        None => Ok((profile.get_layout(LayoutKind::Grid)).unwrap_or(profile.group_layout())),
     }
 }
 

@@ -21,8 +21,8 @@ use crate::object_url::ObjectUrl;
 use crate::waveform_service::UnservedDetector;
 
 const MAX_PART_COUNT: u64 = 10_000;
-/// A full stripe of the default profile. A gateway writes shorter parts twice.
-const MIN_PART_SIZE: u64 = 32 << 20;
+/// A full stripe of the default profile with a grid.
+const MIN_PART_SIZE: u64 = 64 << 20;
 const CONFLICT_MESSAGE: &str = "the key holds other content, and keys are write-once";
 
 #[derive(Args)]

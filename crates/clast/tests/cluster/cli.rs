@@ -32,7 +32,7 @@ fn directories_round_trip_and_repeats_are_skipped() {
     let files = [
         ("empty", 0),
         ("nested/CH.BALST..LHE +%é", 1_000),
-        ("nested/multipart", 65 << 20),
+        ("nested/multipart", 129 << 20),
     ];
     fs::create_dir_all(get_path("input/nested")).unwrap();
     for (name, size) in files {
@@ -72,7 +72,7 @@ fn directories_round_trip_and_repeats_are_skipped() {
         fs::read(&other_path).unwrap(),
         Content::new(1).generate_bytes(20)[10..]
     );
-    fs::write(&other_path, Content::new(2).generate_bytes(65 << 20)).unwrap();
+    fs::write(&other_path, Content::new(2).generate_bytes(129 << 20)).unwrap();
     assert_failure(
         &cluster.try_command(&["verify", &other_path, url]),
         &["differs"],

@@ -193,7 +193,8 @@ async fn holder_that_refuses_every_read_is_bypassed_until_it_serves_again() {
 
     let cluster = TestCluster::start_small(crate::PROGRAM, &[&NO_CACHE[..], &NO_REPAIR].concat());
     let fixture = Fixture::store_object(cluster, 300_000).await;
-    let holder = &fixture.cluster.get_holders(BUCKET, KEY).await[0];
+    // Slot 1 has a unit row in every layout.
+    let holder = &fixture.cluster.get_holders(BUCKET, KEY).await[1];
     let measure_read = async |counter| {
         let initial_count = fixture.get_read_counter(counter).await;
         assert!(fixture.client.get_object(BUCKET, KEY).await.unwrap() == fixture.content);

@@ -21,7 +21,8 @@ struct DegradedChunk {
 
 impl DegradedChunk {
     async fn start() -> Self {
-        let options = [&NO_CACHE[..], &NO_REPAIR].concat();
+        // A grid would recover the symbol from other sites, without a sum.
+        let options = [&NO_CACHE[..], &NO_REPAIR, &["--layout=groups"]].concat();
         let cluster = TestCluster::start_small(crate::PROGRAM, &options);
         let fixture = Fixture::store_object(cluster, 4 * SYMBOL_LENGTH).await;
         let own_site = &fixture.cluster.load_cluster_file().gateways[0].site;

@@ -13,7 +13,13 @@ use crate::slot_files::{SLOT_HEADER_LENGTH, get_slot_path};
 
 /// The length of the record of a small manifest's copy.
 const COPY_RECORD_LENGTH: usize = 512;
-pub const OPTIONS: [&str; 3] = ["--nodes=9", "--catalog-shards=1", "--repair-delay=1s"];
+/// These tests choose holders by the rows that their slots have without a grid.
+pub const OPTIONS: [&str; 4] = [
+    "--nodes=9",
+    "--catalog-shards=1",
+    "--repair-delay=1s",
+    "--layout=groups",
+];
 
 pub async fn accept_data_loss(cluster: &TestCluster, nodes: &[String]) -> Value {
     cluster.run_dev("start", nodes);

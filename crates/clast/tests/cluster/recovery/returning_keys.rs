@@ -10,7 +10,9 @@ use super::returning_holders::accept_data_loss;
 use super::*;
 use crate::slot_files::get_slot_path;
 
-const OPTIONS: [&str; 5] = [
+/// The tests choose holders by the rows that their slots have without a grid.
+const OPTIONS: [&str; 6] = [
+    "--layout=groups",
     "--max-active-volumes=1",
     "--nodes=15",
     "--catalog-shards=2",

@@ -44,6 +44,7 @@ async fn files_of_unfinished_repairs_do_not_hide_a_loss() {
         "--catalog-shards=1",
         "--volume-size=256MiB",
         "--repair-delay=1h",
+        "--layout=groups",
     ])
     .await;
     cluster.disable_rebalancing();
