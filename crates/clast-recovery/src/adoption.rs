@@ -13,7 +13,6 @@ use clast_metadata::{
 use clast_objects::{ObjectError, Objects};
 use clast_planner::{Membership, RangeSet, RetainedFile, Topology, Volume, VolumeId};
 use clast_raft::GroupId;
-use clast_rpc::FormatVersion;
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
 use clast_stripes::read::Reader;
@@ -159,14 +158,18 @@ async fn restore_keys(
     let shards = (0..metadata.raft().get_catalog_shard_count()).map(GroupId::Catalog);
     let epochs = BTreeMap::from_iter(shards.map(|shard| (shard, OPEN_SHARD_EPOCH)));
     let (mut holes, mut report) = (HoleTable::from([(id, holes)]), RecoveryReport::default());
-    if cluster.rpc.get_active_format() >= FormatVersion::CORRECTIONS {
-        let (mut holes, mut report) = (holes.clone(), RecoveryReport::default());
-        let rebuild = Rebuild {
-            purpose: ScanPurpose::Withdrawals,
-            ..Rebuild::new(cluster, reader.clone(), &epochs, &mut holes, &mut report)
-        };
-        rebuild.scan_volume(volume).await?;
-    }
+    let (mut scanned_holes, mut discarded_report) = (holes.clone(), RecoveryReport::default());
+    let rebuild = Rebuild {
+        purpose: ScanPurpose::Withdrawals,
+        ..Rebuild::new(
+            cluster,
+            reader.clone(),
+            &epochs,
+            &mut scanned_holes,
+            &mut discarded_report,
+        )
+    };
+    rebuild.scan_volume(volume).await?;
     let rebuild = Rebuild::new(cluster, reader.clone(), &epochs, &mut holes, &mut report);
     rebuild.scan_volume(volume).await?;
     let mut names = metadata.list_volume_files(id, FileName::default()).await?;
@@ -207,7 +210,7 @@ async fn commit_entry(
     loop {
         let view = cluster.refresh_view().await?;
         let current_evidence = Arc::new(update_evidence(evidence, &view));
-        let reconciled = derive_entry(cluster, certifier, &view, current_evidence.clone()).await;
+        let reconciled = derive_entry(certifier, &view, current_evidence.clone()).await;
         let Some(mut reconciled) =
             reconciled.filter(|entry| !current_evidence.is_uncommitted(entry))
         else {

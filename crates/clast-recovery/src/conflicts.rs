@@ -9,7 +9,6 @@ use clast_metadata::{
     ClusterView, Exclusion, KeyConflict, Manifest, MetadataError, OPEN_SHARD_EPOCH,
 };
 use clast_objects::{MAX_KEY_LENGTH, ManifestCopy};
-use clast_rpc::FormatVersion;
 use clast_runtime::names::format_names;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -37,11 +36,6 @@ impl Rebuild<'_> {
             let (metadata, name) = (&self.cluster.metadata, manifest.get_name());
             (self.report.lock().losses.conflicting_objects).insert((&manifest).into());
             (self.displaced_contents.lock()).insert((name.clone(), manifest.content_hash));
-            let format = self.cluster.rpc.get_active_format();
-            // An open shard of format 1 accepts no copy.
-            if format < FormatVersion::V2 {
-                return Ok(());
-            }
             let alternate_key = derive_alternate_key(&name.key, &manifest.content_hash);
             let mac_key = &self.cluster.keys.manifest_mac;
             let renamed = ManifestCopy::rename_manifest(mac_key, manifest, alternate_key.clone());
@@ -56,13 +50,11 @@ impl Rebuild<'_> {
                 alternate_key,
                 "a key was written again after a recovery; its earlier content has an alternate key"
             );
-            if format >= FormatVersion::V16 {
-                let conflict = KeyConflict {
-                    name,
-                    alternate_key,
-                };
-                retry_request(|| metadata.record_key_conflict(conflict.clone())).await?;
-            }
+            let conflict = KeyConflict {
+                name,
+                alternate_key,
+            };
+            retry_request(|| metadata.record_key_conflict(conflict.clone())).await?;
             Ok(())
         };
         // The alternate key can have a conflict too.

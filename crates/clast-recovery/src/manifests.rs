@@ -14,7 +14,6 @@ use clast_metadata::{
 use clast_objects::{InvalidManifestCopy, ManifestCopy, have_equal_checksums};
 use clast_protocol::record::ChunkIdentity;
 use clast_raft::GroupId;
-use clast_rpc::FormatVersion;
 use clast_waveform::{derive_rows, read_directory};
 use futures::{TryFutureExt, TryStreamExt, stream};
 
@@ -110,19 +109,6 @@ impl Rebuild<'_> {
                 .is_none()
         {
             metadata.create_bucket(&manifest.bucket).await?;
-        }
-        if self.cluster.rpc.get_active_format() < FormatVersion::V2 {
-            // An open shard of format 1 accepts no copy, so a missing key awaits a gateway's scan.
-            if epoch == OPEN_SHARD_EPOCH {
-                let lookup = || metadata.get_manifest(&manifest.bucket, &manifest.key);
-                let existing = retry_request(lookup).await?;
-                return existing.map(drop).ok_or(Rejection::Conflict.into());
-            }
-            if let Some(exclusion) = &copy.exclusion {
-                retry_request(|| metadata.restore_exclusion(epoch, &manifest, exclusion.clone()))
-                    .await?;
-            }
-            return self.restore_manifest(epoch, manifest, None, None).await;
         }
         self.restore_withdrawal(epoch, &manifest, copy.exclusion.as_ref())
             .await?;

@@ -18,7 +18,6 @@ use clast_planner::{
     Generation, NodeId, RangeSet, RetainedFile, Slot, SlotFileId, SlotIndex, SlotState, Volume,
     VolumeId, WriteEpoch,
 };
-use clast_rpc::FormatVersion;
 
 use crate::coverage::{Coverage, SlotCoverage};
 use crate::matrix::complete_matrix;
@@ -47,7 +46,6 @@ pub(crate) struct VerifiedFile {
 pub(crate) struct Evidence {
     pub profile: Profile,
     pub layout: Layout,
-    pub format: FormatVersion,
     pub id: VolumeId,
     pub entry: Option<Arc<Volume>>,
     pub template_matrix: Option<Arc<Matrix>>,
@@ -396,7 +394,7 @@ impl Evidence {
     }
 
     fn can_retain_file(&self, matrix: &Matrix, file: &VerifiedFile) -> bool {
-        self.format >= FormatVersion::V2 && matrix.row(file.id.slot.as_usize()) == file.row
+        matrix.row(file.id.slot.as_usize()) == file.row
     }
 
     fn iter_unreachable_retained_files(&self) -> impl Iterator<Item = &RetainedFile> {

@@ -11,7 +11,6 @@ use clast_metadata::ClusterView;
 use clast_objects::Objects;
 use clast_planner::{Node, NodeId, SlotFileId, VolumeId};
 use clast_protocol::SlotHeader;
-use clast_rpc::FormatVersion;
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::{ClusterHandle, is_assigned};
 use clast_runtime::worker::Worker;
@@ -54,11 +53,9 @@ pub fn create_reconciler(
     let reconciliation = async move {
         loop {
             sleep(POLL_INTERVAL).await;
-            if reconciler.cluster.rpc.get_active_format() >= FormatVersion::V2 {
-                reconciler.update_view();
-                reconciler.find_returned_files().await;
-                reconciler.reconcile_due_volumes().await;
-            }
+            reconciler.update_view();
+            reconciler.find_returned_files().await;
+            reconciler.reconcile_due_volumes().await;
         }
     };
     // The keys that it restores would advance the position of an old shard.

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use clast_metadata::{FileName, OPEN_SHARD_EPOCH};
 use clast_objects::{ObjectError, Objects};
-use clast_rpc::FormatVersion;
 use clast_runtime::cluster::{ClusterHandle, is_assigned};
 use clast_stripes::read::Reader;
 use tokio::time::{Instant, sleep};
@@ -24,9 +23,7 @@ pub(crate) async fn reindex_keys(cluster: Arc<ClusterHandle>, reader: Reader, ob
     loop {
         sleep(start_time.elapsed().clamp(MIN_INTERVAL, MAX_INTERVAL)).await;
         for shard in 0..metadata.raft().get_catalog_shard_count() {
-            if cluster.rpc.get_active_format() < FormatVersion::V16
-                || !is_assigned(&cluster, &cluster.get_view(), shard.into())
-            {
+            if !is_assigned(&cluster, &cluster.get_view(), shard.into()) {
                 continue;
             }
             for name in metadata

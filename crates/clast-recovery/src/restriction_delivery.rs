@@ -9,8 +9,8 @@ use std::time::Duration;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{Node, NodeId};
 use clast_protocol::{AddRestrictions, MAX_RESTRICTION_COUNT, RestrictionTicket};
+use clast_rpc::Payload;
 use clast_rpc::encoding::encode;
-use clast_rpc::{FormatVersion, Payload};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use clast_runtime::worker::Worker;
 use futures::{StreamExt, stream};
@@ -76,9 +76,6 @@ impl RestrictionSender {
     }
 
     async fn run_pass(&self, view: Arc<ClusterView>) -> Result<(), MetadataError> {
-        if self.cluster.rpc.get_active_format() < FormatVersion::V17 {
-            return Ok(());
-        }
         self.load_tickets(&view).await?;
         let mut deliveries = Vec::new();
         for node in iter_live_nodes(view.topology()) {

@@ -121,7 +121,6 @@ pub(crate) async fn collect_evidence(
     Evidence {
         profile: cluster.profile,
         layout,
-        format: cluster.rpc.get_active_format(),
         id,
         entry: entry.filter(|entry| entry.layout == layout.kind()).cloned(),
         template_matrix: view

@@ -13,7 +13,7 @@ use clast_planner::VolumeId;
 use clast_protocol::{ExchangeVolumeMark, RestrictionTicket};
 use clast_raft::{BootstrapId, GroupId};
 use clast_rpc::encoding::{decode, encode};
-use clast_rpc::{FormatVersion, Payload, Peer, Ticket};
+use clast_rpc::{Payload, Peer, Ticket};
 use clast_runtime::cluster::{ClusterHandle, get_peer, is_assigned};
 use clast_runtime::history::HistoryGuard;
 use clast_runtime::worker::Worker;
@@ -64,10 +64,7 @@ async fn exchange_mark(
 }
 
 fn list_voters(cluster: &ClusterHandle) -> Vec<Peer> {
-    match cluster.rpc.get_active_format() >= FormatVersion::V17 {
-        true => cluster.metadata.raft().list_known_voters(GroupId::Cluster),
-        false => Vec::new(),
-    }
+    cluster.metadata.raft().list_known_voters(GroupId::Cluster)
 }
 
 /// Returns the claims for `newest_volume`, which was read from `view`. Returns `None` if a recovery has ended

@@ -52,12 +52,12 @@ pub(crate) async fn restore_volumes(
     stream::iter(ids)
         .map(|id| async move {
             let mut evidence = Arc::new(collect_evidence(cluster, view, id, listing).await);
-            let mut reconciled = derive_entry(cluster, certifier, view, evidence.clone()).await;
+            let mut reconciled = derive_entry(certifier, view, evidence.clone()).await;
             // A release changes no header, so a file that matches a stale entry may have holes.
             // Without an audit it counts as having those records, and the release as a loss.
             if !id.is_staging() && reconciled.as_ref().is_some_and(may_report_loss) {
                 audit_matching_files(cluster, listing, Arc::make_mut(&mut evidence)).await;
-                reconciled = derive_entry(cluster, certifier, view, evidence.clone()).await;
+                reconciled = derive_entry(certifier, view, evidence.clone()).await;
             }
             (listing.get_headers(id).len(), evidence, reconciled)
         })
@@ -116,7 +116,7 @@ pub(crate) async fn find_irrecoverable_holes(
     let listing = list_slot_files(cluster, nodes, &|id| holes.contains_key(&id)).await;
     for (&id, holes) in &mut holes {
         let evidence = Arc::new(collect_evidence(cluster, view, id, &listing).await);
-        if let Some(reconciled) = derive_entry(cluster, certifier, view, evidence).await {
+        if let Some(reconciled) = derive_entry(certifier, view, evidence).await {
             let mut released = reconciled.explained_holes;
             released.extend(reconciled.holes.unreferenced.iter());
             holes.undecodable = released.intersection(&holes.unreferenced);
@@ -128,19 +128,13 @@ pub(crate) async fn find_irrecoverable_holes(
 
 /// Reconciles `evidence`, with holders that are in `view` or unknown.
 pub(crate) async fn derive_entry(
-    cluster: &ClusterHandle,
     certifier: &Certifier,
     view: &ClusterView,
     evidence: Arc<Evidence>,
 ) -> Option<Reconciled> {
     let reconciliation = certifier.run_blocking(move || evidence.reconcile_volume());
-    let (mut reconciled, format) = (reconciliation.await?, cluster.rpc.get_active_format());
-    replace_unknown_holders(
-        cluster.profile,
-        view.topology(),
-        format,
-        &mut reconciled.volume,
-    );
+    let mut reconciled = reconciliation.await?;
+    replace_unknown_holders(view.topology(), &mut reconciled.volume);
     Some(reconciled)
 }
 

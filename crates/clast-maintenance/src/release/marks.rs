@@ -11,7 +11,6 @@ use clast_codec::Profile;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::repair::find_unreferenced_holes;
 use clast_planner::{RangeSet, Volume, VolumeId};
-use clast_rpc::FormatVersion;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::names::format_names;
 use tokio::task::coop::consume_budget;
@@ -24,14 +23,14 @@ use crate::pacing::get_sweep_pause;
 /// Up to this bound, the interval between two searches is the time since the last relevant change.
 const MAX_SEARCH_INTERVAL: Duration = Duration::from_hours(24);
 
-/// Marks `ranges` of `volume`. Until the format has marks, they stay ordinary ranges.
+/// Marks `ranges` of `volume`.
 pub async fn mark_ranges(
     cluster: &ClusterHandle,
     volume: &Volume,
     ranges: RangeSet,
 ) -> Result<(), MetadataError> {
     let byte_count = ranges.total_length();
-    if byte_count > 0 && cluster.rpc.get_active_format() >= FormatVersion::UNREFERENCED_MARKS {
+    if byte_count > 0 {
         (cluster
             .metadata
             .set_unreferenced_marks(volume, ranges, true))

@@ -11,7 +11,6 @@ use std::time::Duration;
 use clast_metadata::{ClusterView, MetadataError, OwnedEpoch};
 use clast_planner::GatewaySession;
 use clast_protocol::record::get_record_length;
-use clast_rpc::FormatVersion;
 use clast_runtime::cluster::{ClusterHandle, is_assigned};
 use clast_stripes::pending::AbandonedChunks;
 use tokio::time::{Instant, sleep};
@@ -121,7 +120,6 @@ async fn mark_orphans(cluster: &ClusterHandle, epoch: OwnedEpoch) -> Result<(), 
     let view = cluster.refresh_view().await?;
     // A revived session still knows its chunks, and an unreconciled volume may restore keys.
     if find_lease_state(&view, epoch.session) == Some(true)
-        || cluster.rpc.get_active_format() < FormatVersion::UNREFERENCED_MARKS
         || view.volumes().any(|volume| volume.is_awaiting_files())
     {
         return Ok(());

@@ -11,7 +11,6 @@ use clast_metadata::{ChunkRef, FileName, MAX_PAGE_LENGTH, MetadataError, Rejecti
 use clast_objects::{MAX_PART_NUMBER, ObjectError, Objects};
 use clast_planner::repair::find_rank_deficient_ranges;
 use clast_planner::{Membership, RangeSet, SlotState, Volume, VolumeId};
-use clast_rpc::FormatVersion;
 use clast_runtime::cluster::{ClusterHandle, MAX_CONCURRENT_LOOKUP_COUNT};
 use clast_stripes::read::get_record_range;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -71,9 +70,6 @@ pub(super) async fn find_marked_replacements(
     volume: &Volume,
 ) -> Result<RangeSet, MetadataError> {
     let view = cluster.refresh_view().await?;
-    if cluster.rpc.get_active_format() < FormatVersion::V17 {
-        return Ok(RangeSet::default());
-    }
     let addresses = cluster.metadata.list_replacement_chunks(volume.id).await?;
     let lost_ranges = find_rank_deficient_ranges(cluster.profile, volume, |_, slot| {
         let holder = view.topology().get_node(slot.node);

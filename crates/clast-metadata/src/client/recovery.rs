@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use clast_planner::{RangeSet, SlotIndex, Timestamp, Volume, VolumeEpoch, VolumeId};
 use clast_raft::{GroupId, SurveyedNode};
-use clast_rpc::FormatVersion;
 
 use super::{MetadataClient, Result, Transport, encode_request};
 use crate::catalog::CatalogCommand;
@@ -87,7 +86,6 @@ impl<T: Transport> MetadataClient<T> {
 
     /// Lists the removals, the revocations, and the first withdrawals after `after_withdrawal_number`.
     pub async fn list_restrictions(&self, after_withdrawal_number: u64) -> Result<RestrictionPage> {
-        self.require_format(FormatVersion::V17)?;
         self.query_cluster(GetRestrictions {
             after_withdrawal_number,
         })
@@ -209,7 +207,7 @@ impl<T: Transport> MetadataClient<T> {
     }
 
     /// Does what [`Self::restore_manifest`] does, for an `insert` that lacks its rows unless `index` is
-    /// readable. Before [`FormatVersion::V16`], the shard does not record that.
+    /// readable.
     pub async fn restore_manifest_with_index(
         &self,
         recovery_epoch: u32,
@@ -219,7 +217,6 @@ impl<T: Transport> MetadataClient<T> {
         exclusion: Option<Exclusion>,
         index: IndexState,
     ) -> Result<RestoreOutcome> {
-        let has_field = self.transport.get_active_format() >= FormatVersion::V16;
         let shard = self.compute_shard(&insert.manifest.bucket, &insert.manifest.key);
         let command = RestoreManifest {
             recovery_epoch,
@@ -227,7 +224,7 @@ impl<T: Transport> MetadataClient<T> {
             replaced,
             copy,
             exclusion,
-            index: Some(index).filter(|&index| has_field && index != IndexState::Readable),
+            index: Some(index).filter(|&index| index != IndexState::Readable),
         };
         self.propose_to_shard(shard, command).await
     }

@@ -33,7 +33,6 @@ fn create_evidence(runs: &[(u32, Range<u64>)]) -> Evidence {
     Evidence {
         profile: PROFILE,
         layout: PROFILE.group_layout(),
-        format: FormatVersion::LATEST,
         id: entry.id,
         template_matrix: None,
         files: files.collect(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use clast_planner::SlotFileId;
 use clast_protocol::GetElapsedTime;
 use clast_raft::GroupId;
-use clast_rpc::{FormatVersion, Payload, Peer};
+use clast_rpc::{Payload, Peer};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::join_all;
 use tokio::time::Instant;
@@ -15,11 +15,10 @@ use super::tail::Tail;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns false if most voters of `cluster` have been running since before the holders of `tail` opened their files.
-/// Before format 18, a holder that has not restarted since then is taken as the sign of that.
 pub(super) async fn may_precede_cold_start(cluster: &ClusterHandle, tail: &Tail<'_>) -> bool {
     let opened_files = Vec::from_iter(tail.files.iter().filter(|(_, header)| header.was_opened));
-    if opened_files.is_empty() || cluster.rpc.get_active_format() < FormatVersion::V18 {
-        return opened_files.is_empty();
+    if opened_files.is_empty() {
+        return true;
     }
     let (mut holder_calls, mut voter_calls, now) = (Vec::new(), Vec::new(), Instant::now());
     for (node, header) in opened_files {

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use clast_metadata::{MetadataError, Rejection};
-use clast_rpc::FormatVersion;
 use clast_runtime::cluster::ClusterHandle;
 
 use super::proof::{Comparison, SlotFileSurvey};
@@ -36,12 +35,6 @@ pub(crate) async fn examine_tails(
     };
     for tail in needed_tails {
         let id = tail.volume.id;
-        // Only a restore of `cluster` can commit the tail in such a format.
-        if cluster.rpc.get_active_format() < FormatVersion::TAIL_DAMAGE {
-            return Ok(Some(format!(
-                "volume {id} has a manifest copy of a lost shard beyond its committed length"
-            )));
-        }
         if action == TailAction::Commit {
             match tail
                 .commit_records(cluster, cluster.profile.symbol_count())

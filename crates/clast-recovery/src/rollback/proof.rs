@@ -7,7 +7,7 @@ use clast_codec::Profile;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, SlotState, Volume, VolumeId};
 use clast_protocol::{FindSlotHeaders, ListSlotHeaders, SlotHeader};
-use clast_rpc::{FormatVersion, Payload};
+use clast_rpc::Payload;
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::StreamExt;
 use futures::future::join_all;
@@ -81,12 +81,10 @@ impl SlotFileSurvey {
                 }
             }
         }
-        let search = &volumes
-            .filter(|_| rpc.get_active_format() >= FormatVersion::KEPT_TAILS)
-            .map(|volumes| FindSlotHeaders {
-                volumes,
-                min_generation,
-            });
+        let search = &volumes.map(|volumes| FindSlotHeaders {
+            volumes,
+            min_generation,
+        });
         let permits = &Semaphore::new(MAX_CONCURRENT_LISTING_COUNT);
         let mut calls = FuturesUnordered::new();
         for node in nodes {

@@ -12,7 +12,7 @@ use clast_planner::{Node, NodeId, RangeSet, SlotFileId, Volume};
 use clast_protocol::fragment::{Fragment, FragmentBasis};
 use clast_protocol::record::{ChunkIdentity, ChunkKind};
 use clast_protocol::{IoClass, Read, SlotHeader};
-use clast_rpc::{FormatVersion, Payload};
+use clast_rpc::Payload;
 use clast_runtime::audit::{AuditError, AuditSubject, audit_batch, get_batch_length};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::StreamExt;
@@ -121,10 +121,7 @@ impl Tail<'_> {
             .iter()
             .filter(|(_, header)| !header.was_opened)
             .count();
-        if restart_count <= profile.tolerance()
-            || volume.owner.is_some()
-            || cluster.rpc.get_active_format() < FormatVersion::KEPT_TAILS
-        {
+        if restart_count <= profile.tolerance() || volume.owner.is_some() {
             return Ok(Vec::new());
         }
         self.commit_records(cluster, volume.slots.len() - self.count_later_files())

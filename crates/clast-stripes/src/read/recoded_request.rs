@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use clast_planner::{NodeId, SiteId};
 use clast_protocol::{Combine, CombineSource, IoReport, ReadClaims, SlotError, SourceError};
-use clast_rpc::{CallError, FormatVersion, TransportError};
+use clast_rpc::{CallError, TransportError};
 use clast_runtime::cluster::get_peer;
 use clast_runtime::peers::{OpenRequest, Role};
 use tokio::time::Instant;
@@ -93,9 +93,7 @@ impl Combiners for RecordSource<'_> {
     fn get_recoding_site(&self, slot: usize) -> Option<SiteId> {
         let holder = self.get_holder(slot)?;
         let range = self.window.get_record_range(0..self.window.reads.len());
-        // While format 2 is active, some nodes may lack the methods.
-        let may_recode = self.cluster.rpc.get_active_format() > FormatVersion::V2
-            && range.end - range.start >= MIN_RUN_LENGTH
+        let may_recode = range.end - range.start >= MIN_RUN_LENGTH
             && self.is_in_other_site(holder)
             && !self.peer_health.has_failed(holder.id, Role::Source);
         may_recode.then_some(holder.site)

@@ -37,7 +37,7 @@ use clast_planner::VolumeClass;
 use clast_planner::repair::RepairMode;
 use clast_protocol::IoClass;
 use clast_protocol::record::{ChunkKind, get_record_length};
-use clast_rpc::{FormatVersion, MAX_PAYLOAD_LENGTH};
+use clast_rpc::MAX_PAYLOAD_LENGTH;
 use clast_runtime::admission::INTERNAL_ACCESS_KEY;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::metrics::AddMetric;
@@ -174,9 +174,6 @@ impl Writer {
     /// reads take whole runs.
     pub fn get_max_depth(&self) -> usize {
         let (cluster, chunk_size) = (&self.cluster, self.cluster.profile.chunk_size());
-        if cluster.rpc.get_active_format() < FormatVersion::INTERLEAVED_STRIPES {
-            return 1;
-        }
         let max_chunk_count = (self.memory.get_chunk_capacity())
             .min((self.config.volume_size / chunk_size as u64) as usize)
             .min(MAX_PAYLOAD_LENGTH / 2 / get_record_length(&cluster.profile, chunk_size));
@@ -197,7 +194,6 @@ impl Writer {
         if matches!(target, ContentTarget::Part(_))
             && max_depth > 1
             && size < (staging_depth * self.cluster.profile.chunk_size()) as u64
-            && self.cluster.rpc.get_active_format() >= FormatVersion::STAGING_VOLUMES
         {
             VolumeClass::Staging
         } else {
