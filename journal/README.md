@@ -19,6 +19,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Probing disks](disk-probes.md)
 - [The evidence for each deletion on a node](node-deletions.md)
 - [Second starts and signals](second-start.md)
+- [What a real device reads](real-devices.md)
 
 ## Network and security
 
@@ -65,7 +66,6 @@ Each entry records one design decision: the problem, the options with their meas
 - [Recoded reads](recoded-reads.md)
 - [The disk cache](disk-cache.md)
 - [Overload and slow clients](overload.md)
-- [One health table, and writes around slow holders](health-table.md)
 
 ## S3
 
@@ -77,25 +77,26 @@ Each entry records one design decision: the problem, the options with their meas
 
 - [The time index](time-index.md)
 - [Time queries over long links](time-queries.md)
-- [Availability and wide searches at ten years](availability-trees.md)
 - [Trimming records to the window](trimming.md)
 - [Agreement with libmseed](libmseed-agreement.md)
 - [Which buckets the FDSN services serve](served-buckets.md)
 - [Withdrawal, supersession and past answers](corrections.md)
-- [Queries wait for pending changes](late-publication-backdates-change.md)
+- [Availability and wide searches at ten years](availability-trees.md)
+- [A change that is published late counts for `asof` from its reservation](late-publication-backdates-change.md)
 
 ## Failure detection, repair and membership
 
 - [Failure detection: committed votes, and leases counted in renewals](failure-detection.md)
 - [Repair: chains, fencing and failure handling](repair.md)
 - [The last hop drives a recode chain](recode-chain.md)
-- [Placement and repair on the grid](grid-repair.md)
 - [The cost of repair](repair-speed.md)
 - [Repair yields to reads](repair-pacing.md)
 - [Repair without a pacer](repair-concurrency.md)
 - [Repair around an undecodable range](undecodable-ranges.md)
 - [Membership: moves, rate limits and retirement](membership.md)
 - [Deciding whether a node may stop](stop-check.md)
+- [Placement and repair on the grid](grid-repair.md)
+- [One health table, and writes around slow holders](health-table.md)
 
 ## Integrity and the release of space
 
@@ -112,6 +113,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Which history may touch a slot file](cluster-histories.md)
 - [Metadata that is older than the slot files](old-metadata.md)
 - [Volumes that stay unreconciled](unreconciled-volumes.md)
+- [A finalization destroys nothing](finalization-destroys-nothing.md)
 
 ## Structure and operation
 
@@ -130,6 +132,7 @@ Each entry records one design decision: the problem, the options with their meas
 
 ## Testing
 
+- [The test loop](test-loop.md)
 - [The fault harness](fault-harness.md)
 - [Aimed faults in the harness](aimed-faults.md)
 - [Five more kinds of fault in the harness](five-more-harness-faults.md)

@@ -3,7 +3,7 @@
 ## Problem
 
 `volume finalize` made an unreconciled volume an ordinary one. It truncated the tail, let the collector delete returning files, and let `release-unreferenced` free the undecodable ranges. Its safety rested on
-finding every running holder first, which took three special cases ([one](finalization-discarded-decodable-tail.md), [two more](finalization-ignored-running-nodes.md)). It still lost the keys of a holder that had not
+finding every running holder first, which took three special cases ([one](bugs/finalization-discarded-decodable-tail.md), [two more](bugs/finalization-ignored-running-nodes.md)). It still lost the keys of a holder that had not
 registered, because no table names such a node.
 
 ## Options

@@ -8,4 +8,4 @@ Cost: a node that can never answer, because of its disk, must be stopped first. 
 **A holder was starting, and not yet listed as up.** Only the finalization of a suspected tail looked for such nodes, and only among the holders in the table, which a recovery may not know. Both kinds now
 probe every node that is listed as down, and treat one that answers like one that is up. They also fail if another node has come up by the time of the commit. This race has no test of its own.
 
-A holder that had not registered yet was in no table, so no command could ask it. [A finalization that destroys nothing](finalization-destroys-nothing.md) has replaced all these checks.
+A holder that had not registered yet was in no table, so no command could ask it. [A finalization that destroys nothing](../finalization-destroys-nothing.md) has replaced all these checks.
