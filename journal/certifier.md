@@ -43,3 +43,50 @@ list needs a search to weight 11. It was not built.
 
 That count also lets `Profile::new` refuse a tolerance that random draws would hardly ever meet, for
 which `draw_certified_matrix` would not return.
+
+## The grid
+
+The [grid](../docs/coding.md#the-construction) has 10.3 billion losses of 10 slots. Only its 20 million *stopping sets*, in which no local check has exactly one slot, can be fatal, so the plan was
+a second certifier that lists those. It was not needed. The existing search is already exact for a grid if it treats the 7 cross checks as global ones, and it only had to stop wasting time.
+
+Times are from a 32-core machine with a load average of 40 to 240, so they vary by a factor of up to 2. The changed row is in a group of 8.
+
+| Search | Prefixes | Whole matrix | Accepts one row | Rejects one row |
+|---|---|---|---|---|
+| Unchanged: supersets leave 3 of 12 checks | | 313-503 ms | 127-208 ms | 47-66 ms |
+| ... leave 4 | 17,693 | 361 ms | 102-151 ms | 23-32 ms |
+| ... leave 5 | 43,474 | 38 ms | 16 ms | 8 ms |
+| ... leave 6 | 174,187 | 33 ms | 9-13 ms | 5-8 ms |
+| ... leave 7 | 348,676 | 81 ms | 32-35 ms | 14-20 ms |
+| Back substitution and cheap passes first; leave 4 | 17,693 | 41 ms | 19-21 ms | 0.6-2.3 ms |
+| ... **leave 5** | 43,474 | 10-15 ms | 3.4-4.2 ms | 0.8-1.5 ms |
+| ... leave 6 | 174,187 | 45 ms | 9 ms | 1.5-2.7 ms |
+
+**Fewer prefixes were slower.** A cross check is zero in most columns, so a superset that leaves 3 checks often leaves only 1 or 2 that matter, and is then dependent. Half of the profile was the slow routine.
+
+**Back substitution.** If the prefix is independent, a match has exactly one codeword, and the pivot rows on the stack give it in about 50 products. That is all of the gain in the columns for a whole
+matrix and an accepted row. The slow routine remains for a dependent prefix and for two zero columns. One changed row of the 48 slots takes 2.1 ms, as before.
+
+**Cheap passes first.** The losses that are likeliest to be fatal lie in few groups, and so have few prefixes. A rejection fell from a half of an acceptance to about a quarter.
+A stored list of the likeliest stopping sets was not built: a fresh row now costs about 6 ms in a group of 8 and 9 ms in one of 9, with its rejected draws. Even one for each of 118,000 volumes is 15 CPU minutes for the whole cluster.
+
+| 10,000 successive redraws, each from the last certified matrix | Passed |
+|---|---|
+| Group of 8 | 2,651 of 5,000 |
+| Group of 9 | 1,224 of 5,000 |
+
+The stored matrix itself passed 56% and 20%, so the rate does not decay.
+
+**A whole group and 2 more needs no search.** The first version had one, and it could never have failed: the cross groups reduce a group and `s` other slots to at most `2s + 2` losses. The tolerance of 10 thus
+proves `s = 4`, where the design had only measured 3 for one matrix. `Layout` asserts the inequality.
+
+**Planting needs care.** A random grid matrix has about 12 fatal losses, so "the planted matrix is rejected" would pass with any certifier that finds one of them. The test changes as few columns of the stored check matrix
+as it can, and repeats until the witness is the planted loss. It covers all 190 shapes, a count that a separate enumeration of the stopping sets confirmed.
+
+### Completing a grid after a disaster
+
+The rows in cross groups never change, so they come from the stored matrix. A missing row outside them must suit the minted rows that survive, and drawing up to 8 at once would hardly ever pass.
+Recovery redraws one missing row on which the reported loss depends, and repeats. With all 8 rows minted, 10 holders absent and 0 to 8 of those rows among them, 764 completions took a median of 1 redraw,
+18 at the 99th percentile and at most 25, or 19 ms on average. The limit is 4,096.
+
+A loss that depends on no missing row means that surviving files of different times conflict. One of the files outside the cross groups on which it depends is then dropped, and the rule repeats.

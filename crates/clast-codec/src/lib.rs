@@ -3,7 +3,8 @@
 //! A *chunk* is split into `k` *symbols* and stored as `n` *fragments*, one per *slot*. Each
 //! fragment is a linear combination of the symbols, given by its slot's row of a [`Matrix`]. Slots
 //! form *groups* whose rows span one dimension fewer than their count, so a lost fragment is
-//! recoded from the rest of its group, without decoding. The crate does no I/O.
+//! recoded from the rest of its group, without decoding. A grid also has *cross groups*, which take one
+//! slot from each group. The crate does no I/O.
 //!
 //! | Task | Items |
 //! |---|---|
