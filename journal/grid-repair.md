@@ -17,7 +17,7 @@ For m losses in a group of g slots, per chunk. The figures are calculated, and t
 | **m - 1 cross groups, a commit, then the group's check** | 5(m - 1) + g - 1 | 5(m - 1) | 5, then 7 or 8 | 2 |
 
 The first option cannot restore a slot outside the cross groups, and doubles the traffic between sites for m = 2, the common case. The second reads m - 1 fragments fewer than the
-chosen one, but any one slow helper holds up all m slots, and the unit rows wait for the whole volume. With two commits, every volume of an outage gets down to one loss before any volume's last
+chosen one, but it reads in the damaged site at once, and its sources add traffic within the other sites. With two commits, every volume of an outage gets down to one loss before any volume's last
 slot is repaired, because the queue is ordered by margin, and the transfers needed no change.
 
 A loss waits if local checks connect it to a slot of the current commit. Groups have no such connection, so they are still repaired in one commit by the same rule.

@@ -181,7 +181,7 @@ async fn bench_uploads_in_parts_and_reads_whole_objects_in_a_burst() {
 }
 
 #[test]
-fn demo_repairs_a_single_loss_from_seven_helpers() {
+fn demo_repairs_a_single_loss_from_seven_helpers_and_several_from_five() {
     let output = Command::new(PROGRAM).arg("demo").output().unwrap();
     let text = String::from_utf8_lossy(&output.stdout);
     assert!(
@@ -189,10 +189,16 @@ fn demo_repairs_a_single_loss_from_seven_helpers() {
         "{text}{}",
         String::from_utf8_lossy(&output.stderr)
     );
-    assert!(
-        text.contains("Killed 10 of its holders") && text.contains("from 7.0 helpers"),
-        "{text}"
-    );
+    let steps = Vec::from_iter(text.split("Killed ").skip(1));
+    for (step, expected) in [
+        (0, "1 of its"),
+        (0, " MiB from 7 helpers."),
+        (1, "3 of its"),
+        (1, " MiB from 5 helpers."),
+        (2, "10 of its"),
+    ] {
+        assert!(steps[step].contains(expected), "{text}");
+    }
 }
 
 #[test]

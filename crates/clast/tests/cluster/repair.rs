@@ -1,5 +1,7 @@
 //! Automatic repair. The gateways' caches are off, so every read reaches the nodes.
 
+mod grid;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
