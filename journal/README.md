@@ -17,7 +17,6 @@ Each entry records one design decision: the problem, the options with their meas
 - [A queue for each disk](disk-queues.md)
 - [Disk identities](disk-identities.md)
 - [Probing disks](disk-probes.md)
-- [What a real device reads](real-devices.md)
 - [The evidence for each deletion on a node](node-deletions.md)
 - [Second starts and signals](second-start.md)
 - [What a real device reads](real-devices.md)
