@@ -20,6 +20,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -120,7 +121,9 @@ static void wait_for_disk(struct handle *handle, enum operation operation, off_t
 
 // libfuse adds workers one at a time. While it does, pieces miss MAX_PIECE_GAP_SECONDS and are charged a seek.
 enum { INITIAL_WORKER_COUNT = 1024 };
+static _Thread_local int is_initial_worker;
 static void *run_worker(void *session) {
+    is_initial_worker = 1;
     fuse_session_loop(session);
     return NULL;
 }
@@ -151,17 +154,28 @@ static int hdd_release(UNUSED const char *path, struct fuse_file_info *info) {
     free(HANDLE(info));
     return 0;
 }
-static int hdd_read(UNUSED const char *path, char *buffer, size_t length, off_t offset, struct fuse_file_info *info) {
+// Allocates the reply after the delay, so that queued reads take no memory and the reply is in the CPU's cache.
+static int hdd_read_buf(UNUSED const char *path, struct fuse_bufvec **reply, size_t length, off_t offset,
+                        struct fuse_file_info *info) {
     struct stat status;
     if (fstat(HANDLE(info)->fd, &status)) return -errno;
     if (offset < status.st_size) wait_for_disk(HANDLE(info), READ, offset, fmin(length, status.st_size - offset));
-    // After the delay, so that the reply copies `buffer` from the CPU's cache.
-    return to_status(read_packed(HANDLE(info)->fd, HANDLE(info)->inode, buffer, length, offset));
+    char *buffer = malloc(length);
+    if (!buffer || !(*reply = malloc(sizeof **reply))) err(1, "cannot allocate a reply of %zu bytes", length);
+    long count = to_status(read_packed(HANDLE(info)->fd, HANDLE(info)->inode, buffer, length, offset));
+    **reply = FUSE_BUFVEC_INIT(MAX(count, 0));
+    (*reply)->buf[0].mem = buffer;
+    return MIN(count, 0);
 }
 static int hdd_write(UNUSED const char *path, const char *buffer, size_t length, off_t offset,
                      struct fuse_file_info *info) {
     wait_for_disk(HANDLE(info), WRITE, offset, length);
-    return to_status(write_packed(HANDLE(info)->fd, HANDLE(info)->inode, buffer, length, offset));
+    long count = to_status(write_packed(HANDLE(info)->fd, HANDLE(info)->inode, buffer, length, offset));
+    // `buffer` is in this worker's request buffer. Long queues start up to 10,000 workers, which would keep 1 MiB each.
+    size_t page_size = getpagesize(), skipped_length = -(uintptr_t)buffer % page_size;
+    if (!is_initial_worker && length > skipped_length)
+        madvise((char *)buffer + skipped_length, (length - skipped_length) / page_size * page_size, MADV_DONTNEED);
+    return count;
 }
 // Charges the time of a sync only: the backing file is not synced, so this is no durability test.
 static int hdd_fsync(UNUSED const char *path, UNUSED int is_data_only, struct fuse_file_info *info) {
@@ -234,7 +248,7 @@ int main(int argc, char **argv) {
         fputs("usage: hdd BACKING_DIRECTORY MOUNT_DIRECTORY STATS_FILE (absolute paths)\n", stderr);
         return 2;
     }
-    // libfuse allocates a buffer of up to 1 MiB for each read. Keep those mapped.
+    // Each read allocates a buffer of up to 1 MiB. Keep those mapped.
     mallopt(M_MMAP_THRESHOLD, 4 << 20);
     mallopt(M_TRIM_THRESHOLD, 1 << 30);
     initialize_packing();
@@ -248,7 +262,7 @@ int main(int argc, char **argv) {
     pthread_t thread;
     pthread_create(&thread, NULL, handle_signals, argv[3]);
     struct fuse_operations operations = {
-        .create = hdd_create, .open = hdd_open, .release = hdd_release, .read = hdd_read, .write = hdd_write,
+        .create = hdd_create, .open = hdd_open, .release = hdd_release, .read_buf = hdd_read_buf, .write = hdd_write,
         .fsync = hdd_fsync, .getattr = hdd_getattr, .truncate = hdd_truncate, .fallocate = hdd_fallocate,
         .readdir = hdd_readdir, .readlink = hdd_readlink, .mkdir = hdd_mkdir, .rmdir = hdd_rmdir,
         .unlink = hdd_unlink, .statfs = hdd_statfs, .rename = hdd_rename, .init = hdd_init,

@@ -1,12 +1,13 @@
 """Whether the machine or the load generator limited a measurement, and the memory that it took."""
 
 import os
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
-# On the slowed clock. A read wakes about 20 threads in sequence, so this adds up to about 10 ms.
-MAX_PROCESSOR_WAIT_MS = 0.5
+# On the slowed clock. journal/full-size.md has the runs from which it was chosen.
+MAX_PROCESSOR_WAIT_MS = 0.25
 MAX_THREAD_UTILIZATION = 0.9
 # A tenth of the limit of the p99, of which this delay is a part.
 MAX_START_DELAY_MS = 25
@@ -51,16 +52,22 @@ def compare_thread_times(
 
 def measure_footprint(directory: Path) -> dict[str, float]:
     """Return the private memory of all processes, and the space of the files in `directory`."""
-    kibibytes = block_count = 0
-    for path in Path("/proc").glob("[0-9]*/status"):
+    kibibytes: Counter[str] = Counter()
+    for path in Path("/proc").glob("[0-9]*"):
         with suppress(OSError, IndexError):
-            kibibytes += int(path.read_text().partition("RssAnon:")[2].split()[0])
+            role = (path / "cmdline").read_text().split("\0")[1]
+            size = int((path / "status").read_text().partition("RssAnon:")[2].split()[0])
+            kibibytes.update({"process": size, role: size})
+    block_count = 0
     for name in ["backing", "data"]:
         for parent, _, file_names in os.walk(directory / name):
             for file_name in file_names:
                 with suppress(OSError):
                     block_count += Path(parent, file_name).lstat().st_blocks
-    return {"process_memory_gb": kibibytes * 1024 / 1e9, "data_gb": block_count * 512 / 1e9}
+    memory = {
+        f"{role}_memory_gb": kibibytes[role] * 1024 / 1e9 for role in ["process", "node", "gateway"]
+    }
+    return memory | {"data_gb": block_count * 512 / 1e9}
 
 
 def list_invalidating_limits(figures: dict[str, Any]) -> list[str]:

@@ -61,6 +61,8 @@ ROWS = {
     "processor_wait_ms": ("  wait for a processor per timeslice, ms", ".3f"),
     "max_thread_utilization": ("  utilization of the busiest thread", ".0%"),
     "process_memory_gb": ("Private memory of all processes, GB", ".1f"),
+    "node_memory_gb": ("  of the nodes", ".1f"),
+    "gateway_memory_gb": ("  of the gateways", ".1f"),
     "data_gb": ("Files in TMPDIR, GB", ".1f"),
     "highest_passing_rate": ("Highest passing rate, reads/s", ".0f"),
     "p99_increase_ms": ("Increase of p99 during scrub and repair, ms", ".0f"),
