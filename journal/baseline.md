@@ -3,7 +3,30 @@
 The tag `baseline` is commit `2262789c5d1c21da9d62b4aa958d30ed3779777b`: the first version in which
 boto3 stores and reads files while nodes die and are refilled. Nothing in it was profiled.
 
-## First figures
+## The baseline of the full size
+
+Commit `3f7d973d` is the baseline of the main job on 600 nodes. With slowed clocks it passes at 5,000 reads/s and fails at 6,500; see [full-size.md](full-size.md).
+
+These are its results under each hard condition, from `benchmarks/run_testbed.py main --tenth --time-dilation 6 --clast FILE` and the option shown, one run each. **The 32-core machine was 94 to 100% busy with
+compilers and tests**, hence the factor of 6 instead of 4. The testbed's threads waited 0.03 to 0.05 ms per timeslice for a processor, and 0.13 ms with large files. No run refused a read, returned a wrong byte or lost a file.
+
+| Condition | Reads/s | Result | Median, p90, p99, ms | Worst second | Disk ms per read | Upload p50, p99, s | Repair: half, 90%, all, s |
+|---|---|---|---|---|---|---|---|
+| None | 500 | Passes | 62, 95, 158 | 541 | 68 | 1.6, 4.0 | 12.9, 14.8, 15.7 |
+| `--stall-percent 1` | 500 | **Fails** | 66, 125, **334** | 1,180 | 76 | 2.4, 5.0 | 15.2, 18.2, 21.0 |
+| `--slow-nodes 2` | 500 | **Fails** | 67, 115, **954** | 1,081 | 74 | 1.9, 11.7 | 13.6, 16.4, 19.3 |
+| `--slow-site-ms 100` | 500 | **Fails** | 80, 181, **440** | 1,106 | 71 | 6.3, 15.8 | 13.7, 18.1, 22.5 |
+| `--lasting-outage` | 500 | Passes | 72, 104, 147 | 594 | 86 | 1.7, 2.1 | |
+| `--whole-site`, factor 5 | 300 | Passes, barely | 79, 140, 245 | 713 | 120 | 1.8, 6.6 | |
+| `--disks-per-node 2`, factor 8 | 1,000 | Passes | 64, 105, 217 | 700 | 63 | 1.6, 8.8 | 11.3, 13.5, 13.8 |
+| `--large-files --data-gibibytes 10` | 500 | Passes | 71, 106, 155 | 522 | 84 | 23.3, of one upload | 21.0, 25.4, 26.8 |
+| `--cold-manifests` | 500 | Passes | 64, 98, 146 | 668 | 73 | 1.7, 7.3 | 16.5, 21.1, 22.4 |
+
+- Two slow links of 60 are the worst condition. The p99 is just above the 0.8 s after which a read that is overdue is hedged.
+- A prototype of the testbed had a p99 of 588 ms for the whole site at the same rate, with a factor of 3. The difference was not explained.
+- With cold manifests, only about 3% of the reads are cold, and the warm-up's dataset doubles the repair. The run with large files repairs 2.3 times as much as the first.
+
+## First figures of the tag
 
 One run each on an 8-core machine, with a release build of `968fbae`, which is seven commits before the
 tag. Other work ran at times, and it halved MinIO's closed-loop rates, so CPU per request is the
