@@ -40,6 +40,7 @@ def create_run(arguments: argparse.Namespace, directory: Path) -> Run:
         gateway_settings={"threads": str(threads)}
         if (threads := arguments.gateway_threads)
         else {},
+        node_settings={"buffer_pool_size": size} if (size := arguments.node_buffer_pool) else {},
         gateway_options=arguments.gateway_options,
         node_options=arguments.node_options,
         init_options=arguments.init_options,

@@ -45,8 +45,9 @@ class ClusterConfig:
     gateway_count: int = 6
     catalog_shard_count: int = 2
     links: Links = field(default_factory=Links)
-    # Passed as CLAST_* variables, so that `gateway_options` can override them.
+    # Passed as CLAST_* variables, so that options override them and older builds ignore them.
     gateway_settings: dict[str, str] = field(default_factory=dict)
+    node_settings: dict[str, str] = field(default_factory=dict)
     gateway_options: Sequence[str] = ()
     node_options: Sequence[str] = ()
     # Of `clast cluster init`, and of a `clast cluster set` before any data is stored.
@@ -131,7 +132,10 @@ class Testbed(Clast):
         address = f"{WAN_NETWORK}.{site_number}:{NODE_PORT + port_offset}"
         options = [f"--listen={address}", f"--data-directories={','.join(map(str, directories))}"]
         entry = self.start_server(
-            "node", index, [*options, *self.config.node_options], {"threads": "1"}
+            "node",
+            index,
+            [*options, *self.config.node_options],
+            {"threads": "1"} | self.config.node_settings,
         )
         return entry | {"address": address, "data_directory": str(directories[0])}
 

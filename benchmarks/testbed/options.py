@@ -26,7 +26,7 @@ READ_RATE_PER_WRITER = 5000 / 32
 REAL_READ_RATE = 400
 MIN_SHAPE_DILATION = 4
 # The defaults that each shape replaces.
-SHAPES = {
+SHAPES: dict[str, dict[str, object]] = {
     "full_size": {
         "nodes": 600,
         "gateways": 12,
@@ -34,6 +34,7 @@ SHAPES = {
         "data_gibibytes": 20,
         "site_mbit": 100_000,
         "gateway_threads": 16,
+        "node_buffer_pool": "16MiB",
         "rate": 5000,
         "seconds": 30,
         "warmup_seconds": 3,
@@ -154,6 +155,7 @@ def add_cluster_options(parser: argparse.ArgumentParser) -> None:
     add_option(
         "--gateway-threads", type=parse_count, metavar="COUNT", help="(default: one per core)"
     )
+    add_option("--node-buffer-pool", metavar="SIZE", help="`buffer_pool_size` of each node")
     for command in ["init", "set"]:
         add_option(
             f"--{command}-options",

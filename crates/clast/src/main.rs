@@ -101,11 +101,10 @@ fn run_command() -> anyhow::Result<()> {
     let parser = server::apply_config_file(Command::command())?;
     let command = Command::from_arg_matches(&parser.get_matches())?;
     memory::allow_huge_pages(true);
-    match command {
+    match &command {
         Command::Gateway(_) => {}
-        Command::Node(_) | Command::Nodes(_) => {
-            memory::configure_node_memory();
-        }
+        Command::Node(arguments) => memory::configure_node_memory(arguments.buffer_pool_size),
+        Command::Nodes(_) => memory::configure_node_memory(memory::NODE_BUFFER_POOL_SIZE),
         _ => memory::configure_client_memory(),
     }
     runtime::raise_descriptor_limit()?;

@@ -7,6 +7,7 @@ use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use bytesize::ByteSize;
 use clast_buffer::{
     PoolLimits, clear_buffer_pool, count_acquired_bytes, set_buffer_pool_limits, trim_buffer_pool,
 };
@@ -16,6 +17,7 @@ use mimalloc::sys::{
 };
 use rustix::thread::disable_transparent_huge_pages;
 
+pub const NODE_BUFFER_POOL_SIZE: ByteSize = ByteSize::mib(160);
 /// A server that acquires fewer buffer bytes in one [`TRIM_INTERVAL`] releases all free buffers.
 const IDLE_ACQUISITION_THRESHOLD: u64 = 1 << 20;
 const TRIM_INTERVAL: Duration = Duration::from_secs(10);
@@ -39,14 +41,14 @@ pub fn allow_huge_pages(is_allowed: bool) {
 }
 
 /// Configures a node, of which one machine may run many.
-pub fn configure_node_memory() {
+pub fn configure_node_memory(buffer_pool_size: ByteSize) {
     allow_huge_pages(false);
     // A burst of repair starts dozens of threads, each with its own sparsely used allocator pages of
     // 512 KiB. Taken from freed memory that is still mapped, those would be resident in full.
     mimalloc::option_set(mi_option_arena_purge_immediate_size, 512);
     // Batches vary in length, and would otherwise map new pages for every size class.
     set_buffer_pool_limits(PoolLimits {
-        max_idle_bytes: 160 << 20,
+        max_idle_bytes: buffer_pool_size.0 as usize,
         max_size_ratio: 3,
     });
 }

@@ -4,6 +4,7 @@ use std::env;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use bytesize::ByteSize;
 use clap::{ArgAction, Args};
 use clast_node::{NodeConfig, run_node};
 use clast_rpc::Bundle;
@@ -11,7 +12,8 @@ use humantime::Duration;
 
 use super::paths::create_path_parser;
 use super::{ServerArguments, resolve_address};
-use crate::units::parse_duration;
+use crate::memory::NODE_BUFFER_POOL_SIZE;
+use crate::units::{parse_capacity, parse_duration};
 
 #[derive(Args)]
 pub struct NodeArguments {
@@ -43,6 +45,9 @@ pub struct NodeArguments {
     /// Time for which a voter may be unreachable before it is replaced
     #[arg(long, env = "CLAST_VOTER_REPLACEMENT_DELAY", value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
     voter_replacement_delay: Duration,
+    /// Most memory in free buffers that are kept for reuse; less costs CPU time
+    #[arg(long, env = "CLAST_BUFFER_POOL_SIZE", value_name = "SIZE", default_value_t = NODE_BUFFER_POOL_SIZE, value_parser = parse_capacity)]
+    pub buffer_pool_size: ByteSize,
 }
 
 impl NodeArguments {
