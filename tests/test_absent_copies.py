@@ -48,7 +48,9 @@ def test_revision_releases_no_chunk_of_an_absent_copy(start_small_cluster):
             shutil.rmtree(path)
         nodes = [node["name"] for node in cluster.description["nodes"]]
         reachable_nodes = [node for node in nodes if node not in absent_nodes]
-        report = recover_cluster(cluster, reachable_nodes, "--accept-data-loss")
+        report = recover_cluster(
+            cluster, reachable_nodes, "--accept-data-loss", "--accept-lost-withdrawals"
+        )
         assert (report["object_count"], report["unreconciled_volumes"]) == (2, [copy_record.volume])
         cluster.run_dev_command("start", "gateway-0")
 

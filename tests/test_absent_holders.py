@@ -66,6 +66,62 @@ def test_key_in_an_undecodable_tail_is_not_denied_after_a_restore(start_small_cl
         assert read_object(cluster.create_client(), "archive", "after") == b""
 
 
+def test_key_is_not_denied_after_a_restore_without_any_holder(start_small_cluster, tmp_path):
+    """Deleted slot files stand for absent holders."""
+    with start_small_cluster(
+        *CLUSTER_OPTIONS, node_count=9, CLAST_MAX_ACTIVE_VOLUMES="1"
+    ) as cluster:
+        client = cluster.create_client()
+        client.create_bucket(Bucket="archive")
+        client.put_object(Bucket="archive", Key="before", Body=b"before")
+        create_backup(cluster, tmp_path)
+        assert send_request(cluster, "PUT", "archive/after").status == 200
+        cluster.run_dev_command("kill", "gateway-0")
+        cluster.run_dev_command("kill", "--all")
+        restore_backup(cluster, tmp_path)
+        for path in cluster.directory.glob("data/*/volumes/*.slot"):
+            path.unlink()
+        cluster.run_dev_command("start", *NODE_NAMES)
+        cluster.run_dev_command("start", "gateway-0")
+
+        is_served = wait_for_service_or_proof(cluster, "archive/before")
+        for method, path in [
+            ("HEAD", "archive/after"),
+            ("PUT", "archive/after"),
+            ("GET", "archive?list-type=2"),
+        ]:
+            assert get_status_code(cluster, method, path) == 503, (method, path)
+        if is_served:
+            assert "clast volume finalize" in get_notices(cluster)
+            for volume in cluster.get_report("volume", "list"):
+                cluster.get_report("volume", "finalize", str(volume["id"]), "--accept-data-loss")
+            assert send_request(cluster, "HEAD", "archive/after").status == 404
+
+
+def test_cold_start_without_a_site_serves_absent_keys(start_small_cluster):
+    """The six nodes of a site could be most holders of a volume that the table lacks."""
+    with start_small_cluster(*CLUSTER_OPTIONS, node_count=18) as cluster:
+        client, nodes = cluster.create_client(), cluster.description["nodes"]
+        client.create_bucket(Bucket="archive")
+        client.put_object(Bucket="archive", Key="before", Body=b"before")
+
+        def have_all_voters() -> bool:
+            groups = cluster.get_report("status")["raft_groups"]
+            return all(len(group["voters"]) == 9 for group in groups)
+
+        wait_until(have_all_voters, "9 nodes vote")
+        wait_until(
+            lambda: len(list(cluster.directory.glob("data/*/volume-mark"))) >= 9, "marks are stored"
+        )
+        cluster.run_dev_command("kill", "--all")
+        running_nodes = [node["name"] for node in nodes if node["site"] != nodes[-1]["site"]]
+        assert len(running_nodes) == 12
+        cluster.run_dev_command("start", *running_nodes)
+        cluster.run_dev_command("start", "gateway-0")
+        assert send_request(cluster, "HEAD", "archive/unknown").status == 404
+        assert b"before" in send_request(cluster, "GET", "archive?list-type=2").data
+
+
 def test_tail_of_an_interrupted_write_causes_no_refusal(start_small_cluster):
     with start_small_cluster(
         *CLUSTER_OPTIONS, node_count=9, profile=NARROW_PROFILE, CLAST_MAX_ACTIVE_VOLUMES="1"

@@ -56,7 +56,12 @@ def test_slot_files_are_recovered_when_their_holders_return(clast_binary, tmp_pa
         return is_released or has_notice("unreferenced_ranges")
 
     try:
-        report = recover_cluster(cluster, ["node-0", "node-1", "node-2"], "--accept-data-loss")
+        report = recover_cluster(
+            cluster,
+            ["node-0", "node-1", "node-2"],
+            "--accept-data-loss",
+            "--accept-lost-withdrawals",
+        )
         assert report["object_count"] == 0
         assert report["unreconciled_volumes"] == report["losses"]["unreadable_volumes"] != []
         cluster.run_dev_command("up")

@@ -51,7 +51,7 @@ def test_recovery_with_an_outdated_bundle_stops(start_small_cluster):
 def test_gateway_with_an_outdated_bundle_stops_when_newer_volumes_return(start_small_cluster):
     with start_small_cluster("--gateways=1", "--catalog-shards=1", node_count=9) as cluster:
         nodes = lose_rotation(cluster)
-        recover_cluster(cluster, nodes[:3], "--accept-data-loss")
+        recover_cluster(cluster, nodes[:3], "--accept-data-loss", "--accept-lost-withdrawals")
         cluster.run_dev_command("start", "gateway-0")
         cluster.run_dev_command("start", *nodes[3:])
         wait_until(

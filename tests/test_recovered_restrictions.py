@@ -1,6 +1,8 @@
 """Withdrawals, removals of nodes and revocations of administrator keys survive a recovery."""
 
 import itertools
+import json
+import shutil
 import subprocess
 from contextlib import suppress
 from pathlib import Path
@@ -18,6 +20,7 @@ from support.records import (
     delete_replicas,
     recover_cluster,
     send_request,
+    start_nodes_for_recovery,
 )
 
 CLUSTER_OPTIONS = ["--gateways=1", "--catalog-shards=1", "--repair-delay=1h"]
@@ -47,7 +50,7 @@ def test_withdrawal_of_an_absent_key_survives_the_next_recovery(start_small_clus
         for key in ["withdrawn", "later"]:
             client.put_object(Bucket="archive", Key=key, Body=key.encode())
         delete_replicas(cluster, nodes, "*")
-        recover_cluster(cluster, nodes[:3], "--accept-data-loss")
+        recover_cluster(cluster, nodes[:3], "--accept-data-loss", "--accept-lost-withdrawals")
         cluster.run_dev_command("start", "gateway-0")
         assert send_request(cluster, "PUT", "archive").status in (200, 409)
         assert send_request(cluster, "GET", "archive/withdrawn").status == 404
@@ -176,3 +179,37 @@ def test_withdrawal_returns_with_the_only_node_that_has_it(start_small_cluster):
         wait_until(
             lambda: send_request(cluster, "GET", "archive/key").status == 403, "the key is closed"
         )
+
+
+def test_files_stay_closed_while_only_absent_nodes_may_have_a_withdrawal(
+    start_small_cluster, tmp_path
+):
+    """Copies of the data directories stand for holders that stopped before the withdrawal."""
+    with start_small_cluster(*CLUSTER_OPTIONS, node_count=9) as cluster:
+        cluster.wait_for_latest_format()
+        client, nodes = cluster.create_client(), [f"node-{index}" for index in range(9)]
+        stale_nodes, data_directory = nodes[:5], cluster.directory / "data"
+        client.create_bucket(Bucket="archive")
+        client.put_object(Bucket="archive", Key="key", Body=b"data")
+        for name in stale_nodes:
+            shutil.copytree(data_directory / name / "volumes", tmp_path / name)
+        cluster.get_report("withdraw", "s3://archive/key", "--reason=test")
+        wait_for_restriction_count(cluster, 1)
+        delete_replicas(cluster, nodes, "*")
+        for name in stale_nodes:
+            (data_directory / name / "restrictions").unlink()
+            shutil.rmtree(data_directory / name / "volumes")
+            shutil.move(tmp_path / name, data_directory / name / "volumes")
+
+        start_nodes_for_recovery(cluster, stale_nodes)
+        command = ["cluster", "recover", "--apply", "--accept-data-loss", "--json"]
+        result = cluster.run_command(*command)
+        report = json.loads(result.stdout)
+        assert report["may_lack_withdrawals"]
+        assert not report["is_complete"]
+        assert result.returncode != 0
+        assert "add --accept-lost-withdrawals" in result.stderr
+
+        assert not recover_cluster(cluster, nodes)["may_lack_withdrawals"]
+        cluster.run_dev_command("start", "gateway-0")
+        assert send_request(cluster, "GET", "archive/key").status == 403

@@ -14,7 +14,6 @@ It does not repair that volume meanwhile, because new files would supersede the 
 The cost: after a crash of the whole cluster during a write, a gateway that starts without 11 or more holders of that volume refuses listings, queries and new keys until they return, are
 being removed, or [the volume is finalized](suspected-tail-without-exit.md). Known keys stay readable, also one that the lost history withdrew.
 
-One case stays open, with the expected failure `test_key_is_not_denied_after_a_restore_without_any_holder`. If no holder of the volume runs, the key still gets 404. The running nodes are then the
-same as after an ordinary loss of those holders, which must affect only their files. Only a mark on other nodes before every acknowledgement could tell the two apart, at a synced write on 12 voters per key.
+If no holder of the volume ran, the key still got 404. [A later rule](../refusing-what-cannot-be-ruled-out.md) refuses that case too.
 
 `test_key_in_an_undecodable_tail_is_not_denied_after_a_restore` was seen to fail with the unfixed program. `test_tail_of_an_interrupted_write_causes_no_refusal` checks the other side.

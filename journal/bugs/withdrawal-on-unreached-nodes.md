@@ -11,4 +11,5 @@ history without the withdrawal, in which a recovery must serve the file. Any pro
 status, but not what they serve. So the recovery suspends all access, and the operator can repeat the withdrawal before resuming it.
 
 That needs enough holders to decode the file, all of which were down from the withdrawal until the failure. If they return after the recovery instead, with the withdrawal, the file is readable for the second or so that the listing takes.
-`test_withdrawal_survives_a_recovery_from_nodes_that_missed_it` is the expected failure.
+
+That conclusion overlooked that a recovery may [refuse both histories](../refusing-what-cannot-be-ruled-out.md).

@@ -152,6 +152,8 @@ pub struct RecoveryConfig {
 pub struct RecoveryOptions {
     /// Opens the groups even if data is missing.
     pub accept_data_loss: bool,
+    /// Opens the groups even if only absent nodes may know that a file is withdrawn.
+    pub accept_lost_withdrawals: bool,
     /// Saves reading one slot of every volume that matches its entry, if only `cluster` is restored. Off by default, because
     /// a missed release shows as undecodable data for a while; use it if the survivor is known to
     /// be current. See journal/disaster-recovery.md.
@@ -343,7 +345,17 @@ impl Recovery {
         withdrawals::propagate_withdrawals(metadata, &epochs).await?;
         let view = retry_request(|| cluster.refresh_view()).await?;
         report.waveform_marks = list_undecided_marks(&view);
-        if !report.losses.is_empty() && !options.accept_data_loss {
+        // Either `cluster` or the shard of a key keeps it closed.
+        report.may_lack_withdrawals = cluster_epoch.is_some()
+            && epochs.len() > 1
+            && withdrawals::may_lack_withdrawals(
+                cluster.profile,
+                self.list_unreachable_nodes(&cluster).len() + restrictions.failed_listing_count,
+                report.unknown_holder_count,
+            );
+        if (!report.losses.is_empty() && !options.accept_data_loss)
+            || (report.may_lack_withdrawals && !options.accept_lost_withdrawals)
+        {
             return Ok(None);
         }
 

@@ -40,7 +40,7 @@ impl GroupPlan {
 /// What a recovery did and found.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct RecoveryReport {
-    /// False if the groups stay closed because of `losses`.
+    /// False if the groups stay closed because of `losses` or `may_lack_withdrawals`.
     pub is_complete: bool,
     /// The groups that were restored, by this run or an unfinished one.
     pub recovered_groups: Vec<String>,
@@ -48,6 +48,10 @@ pub struct RecoveryReport {
     pub lost_history: Option<String>,
     /// Registered nodes that did not answer.
     pub unreachable_nodes: Vec<String>,
+    /// The highest number of slots of one volume that have no listed file and no known holder.
+    pub unknown_holder_count: usize,
+    /// Whether the absent nodes may be the only ones that have a withdrawal of a restored file.
+    pub may_lack_withdrawals: bool,
     /// The slot files that differed from the volume table, and passed an audit.
     pub audited_file_count: u64,
     /// Volumes whose length, holders or slot states were corrected.

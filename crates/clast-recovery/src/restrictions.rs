@@ -31,6 +31,8 @@ pub(crate) struct Restrictions {
     removed_nodes: Vec<String>,
     revoked_keys: Vec<AccessKey>,
     withdrawals: BTreeMap<FileName, Withdrawal>,
+    /// The number of nodes whose listing failed.
+    pub failed_listing_count: usize,
 }
 
 impl Restrictions {
@@ -46,10 +48,12 @@ impl Restrictions {
                     NODE_TIMEOUT,
                 ));
             }
-            stream::iter(listings)
+            let mut results: Vec<bool> = stream::iter(listings)
                 .buffer_unordered(MAX_CONCURRENT_REQUEST_COUNT)
-                .count()
+                .collect()
                 .await;
+            results.retain(|is_listed| !is_listed);
+            restrictions.lock().failed_listing_count = results.len();
         }
         let mut restrictions = restrictions.into_inner();
         restrictions.removed_nodes.sort_unstable();

@@ -153,7 +153,7 @@ pub fn create_mark_sender(cluster: Arc<ClusterHandle>) -> Worker {
 
 /// What the marks of some nodes show.
 pub(crate) struct MarkComparison {
-    /// The number of nodes with an authentic mark of the current history.
+    /// The number of nodes with an authentic mark of the current history or an earlier one.
     pub mark_count: usize,
     /// A description of the proof, if the open `cluster` group lacks a marked volume.
     pub proof: Option<String>,
@@ -166,12 +166,18 @@ pub(crate) async fn compare_marks_of_nodes(
     required_count: usize,
 ) -> Result<MarkComparison, MetadataError> {
     let marks = exchange_marks(cluster, peers, None, required_count).await;
-    let claims = (marks.iter().flatten())
-        .filter_map(|mark| verify_mark(cluster, mark))
-        .filter(|claims| Some(claims.history) == cluster.get_history());
-    let marked_volumes = Vec::from_iter(claims.map(|claims| claims.newest_volume));
+    let history = cluster.get_history();
+    let mut claims =
+        Vec::from_iter((marks.iter().flatten()).filter_map(|mark| verify_mark(cluster, mark)));
+    // A mark from before a recovery stays until the first new volume, and shows that there is none.
+    claims.retain(|claims| {
+        history.is_some_and(|history| {
+            claims.history == history || claims.history.recovery_epoch < history.recovery_epoch
+        })
+    });
+    let current_claims = (claims.iter()).filter(|claims| Some(claims.history) == history);
     let mut proof = None;
-    if let Some(&id) = marked_volumes.iter().max()
+    if let Some(id) = current_claims.map(|claims| claims.newest_volume).max()
         && cluster.get_view().get_volume(id).is_none()
         && (retry_request(|| cluster.refresh_view()).await?)
             .get_volume(id)
@@ -181,7 +187,7 @@ pub(crate) async fn compare_marks_of_nodes(
             "it lacks volume {id}, whose creation a node has recorded"
         ));
     }
-    let mark_count = marked_volumes.len();
+    let mark_count = claims.len();
     Ok(MarkComparison { mark_count, proof })
 }
 

@@ -68,6 +68,10 @@ pub(crate) async fn restore_volumes(
                 record_outcome(report, file_count, &evidence, reconciled.as_ref());
             }
             let mut reconciled = reconciled?;
+            if !is_staging {
+                let count = count_unknown_holders(view.topology(), &evidence, &reconciled.volume);
+                report.unknown_holder_count = report.unknown_holder_count.max(count);
+            }
             // An earlier recovery may have lost a rotation, and later volumes with the old key may be absent.
             if evidence.id.get_recovery_epoch() + 1 < recovery_epoch {
                 max_key_id = max_key_id.min(view.security().get_tag_key_id(evidence.id));
@@ -194,6 +198,15 @@ fn request_reserved_write_epoch(volume: &mut Volume, entry: Option<&Volume>, rec
         .max(entry.map(Volume::current_write_epoch).unwrap_or_default())
         .max(volume.current_write_epoch());
     (volume.write_epochs).push((last.skip_unreserved(), volume.committed_length));
+}
+
+/// Counts the slots of `volume` that have no listed file, and whose holder is a placeholder or will get one.
+fn count_unknown_holders(topology: &Topology, evidence: &Evidence, volume: &Volume) -> usize {
+    let slots = volume.iter_slots().filter(|&(index, slot)| {
+        (topology.get_node(slot.node)).is_none_or(|node| node.address.ip().is_unspecified())
+            && evidence.listed_files.iter().all(|file| file.slot != index)
+    });
+    slots.count()
 }
 
 /// Returns whether `record_outcome` may list the volume of `reconciled`, or a range of it, as a loss.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use clast_codec::Profile;
 use clast_metadata::{
     Exclusion, FileName, Manifest, MetadataClient, MetadataError, OPEN_SHARD_EPOCH, Rejection,
 };
@@ -54,6 +55,20 @@ impl Rebuild<'_> {
     }
 }
 
+/// Returns whether a withdrawal may be only on nodes that a recovery has not reached.
+///
+/// Every holder of its manifest copy was running (I8) and has stored it, so those nodes must be all holders
+/// of a volume, except for as many as may have lost it. `absent_count` is the number of registered ones. If
+/// they and the tolerance do not explain `unknown_holder_count`, the node table gives no bound.
+pub(crate) fn may_lack_withdrawals(
+    profile: Profile,
+    absent_count: usize,
+    unknown_holder_count: usize,
+) -> bool {
+    absent_count + profile.tolerance() >= profile.min_slot_count()
+        || unknown_holder_count > absent_count.max(profile.tolerance())
+}
+
 /// Copies the withdrawals that the shards know to a restored `cluster` group.
 pub(crate) async fn restore_withdrawals(metadata: &MetadataClient) -> Result<(), MetadataError> {
     let first = FileName::default();
@@ -82,4 +97,23 @@ pub(crate) async fn propagate_withdrawals(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn withdrawal_is_ruled_out_only_if_the_absent_nodes_cannot_hold_a_volume() {
+        for (absent_count, unknown_holder_count, expected) in [
+            (37, 37, false),
+            (38, 0, true),
+            (0, 10, false),
+            (0, 11, true),
+            (20, 21, true),
+        ] {
+            let result = may_lack_withdrawals(Profile::DEFAULT, absent_count, unknown_holder_count);
+            assert_eq!(result, expected, "{absent_count}, {unknown_holder_count}");
+        }
+    }
 }

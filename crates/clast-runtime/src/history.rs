@@ -18,11 +18,11 @@ const CONCLUSION_TIMEOUT: Duration = Duration::from_secs(6);
 pub enum HistoryState {
     #[default]
     Unchecked,
-    /// No reachable slot file contradicts the metadata, but too many are unchecked to rule it out.
+    /// No reachable slot file contradicts the metadata, but too many are unchecked to destroy data on its word.
     /// Has a description of what is unchecked.
     Inconclusive(String),
-    /// Like [`Self::Inconclusive`], and the tails of `volumes` have manifest copies that a lost history may
-    /// have published. Too few of their holders run to decode them.
+    /// Like [`Self::Inconclusive`], and a lost history may have published keys that no check can find: in the
+    /// tails of `volumes` or, if there are none, in a volume that the table lacks.
     Suspected {
         reason: String,
         volumes: BTreeSet<VolumeId>,
@@ -115,12 +115,19 @@ impl HistoryGuard {
             return Ok(());
         };
         let volumes = Vec::from_iter(volumes.iter().map(VolumeId::to_string));
+        let remedy = match format_names(volumes.iter()) {
+            Some(ids) => format!(
+                "keys may be at the end of volume {ids}, and {reason}. Start the absent nodes. If they \
+                 cannot return, run `clast volume finalize ID --accept-data-loss` for each such volume; \
+                 if a backup was restored, its later keys are then reported as absent"
+            ),
+            None => format!(
+                "keys may be in a volume that it lacks, and {reason}. Start the absent nodes. If they \
+                 cannot return, run `clast cluster remove` for them"
+            ),
+        };
         Err(MetadataError::Unavailable(format!(
-            "The metadata may be from a backup, so listings, time queries and unknown keys are refused: \
-             too few holders run to decode the manifest copies at the end of volume {}, and {reason}. \
-             Start the absent nodes. If they cannot return, run `clast volume finalize ID --accept-data-loss` \
-             for each such volume; if a backup was restored, its later keys are then reported as absent.",
-            format_names(volumes.iter()).unwrap_or_default()
+            "The metadata may be from a backup, so listings, time queries and unknown keys are refused: {remedy}."
         )))
     }
 

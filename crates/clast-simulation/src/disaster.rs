@@ -232,6 +232,8 @@ impl Schedule {
         };
         let options = RecoveryOptions {
             accept_data_loss,
+            // No client withdraws a file.
+            accept_lost_withdrawals: accept_data_loss,
             skip_release_scan: random_bool(0.2),
         };
         let task = process.spawn_task(async move {

@@ -66,7 +66,7 @@ impl Testbed {
             match self.run_recovery_command::<Report>(&options).await {
                 Ok(Some(report)) if report.is_complete => "recoveries without some holders",
                 Ok(Some(report)) if rng.random_ratio(3, 4) => {
-                    options.push("--accept-data-loss");
+                    options.extend(["--accept-data-loss", "--accept-lost-withdrawals"]);
                     // The files of an unreadable volume are kept, and only lost shards lack its keys.
                     if report.recovered_groups == ["cluster"] {
                         "recoveries that accepted an unreadable volume"

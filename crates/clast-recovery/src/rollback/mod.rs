@@ -28,7 +28,7 @@ use clast_runtime::names::format_names;
 use clast_stripes::write::HolderCheck;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::absent_nodes::assess_absent_nodes;
+use self::absent_nodes::{assess_absent_nodes, is_loss_accepted};
 use self::cold_start::may_precede_cold_start;
 pub(crate) use self::copies::compare_with_shard;
 pub(crate) use self::open_cluster::{TailAction, examine_tails};
@@ -111,15 +111,9 @@ impl HistoryChecker {
             let mut delay = POLL_INTERVAL;
             if is_complete || Instant::now() >= deadline {
                 delay = MIN_CHECK_INTERVAL;
-                // Returning holders end a suspicion only once their tails have been examined.
-                let keeps_suspicion = has_failed && self.history.check_suspicion().is_err();
-                if !keeps_suspicion && !self.history.is_history_consistent() {
-                    let mut result = self.assess_survey(&last_survey, &listed_nodes).await;
-                    if has_failed && !matches!(result, HistoryState::Suspected { .. }) {
-                        let reason = "the tail of a volume could not be examined".to_owned();
-                        result = HistoryState::Inconclusive(reason);
-                    }
-                    self.history.record_result(result);
+                if !self.history.is_history_consistent() {
+                    let assessment = self.assess_survey(&last_survey, &listed_nodes, has_failed);
+                    self.history.record_result(assessment.await);
                 }
             }
             let (_, result) = tokio::join!(
@@ -132,39 +126,53 @@ impl HistoryChecker {
         }
     }
 
-    /// Returns the result of a `survey` of `listed_nodes` that has given no proof.
+    /// Returns the result of a `survey` of `listed_nodes` that has given no proof. If its check `has_failed`,
+    /// its decodable tails are unexamined.
     async fn assess_survey(
         &self,
         survey: &SlotFileSurvey,
         listed_nodes: &BTreeSet<NodeId>,
+        has_failed: bool,
     ) -> HistoryState {
         let (cluster, view) = (&*self.cluster, self.cluster.get_view());
         let absent = assess_absent_nodes(cluster.profile, &view, survey, listed_nodes);
         let mut volumes = BTreeSet::new();
-        for volume in absent.undecodable_volumes {
+        for (volume, file_count) in absent.unchecked_volumes {
             let tail = survey.get_tail(&view, volume);
             // A lost history wrote in the current write epoch or a later one.
             let is_current = (tail.files.iter())
                 .any(|(_, header)| header.write_epoch >= volume.current_write_epoch());
+            // So few files may all be stale, so what they lack is no evidence.
+            let lacks_witnesses = file_count <= cluster.profile.tolerance();
             // The audit of a suspected tail is not repeated. A voter may only have missed a request.
-            if is_current
+            if (lacks_witnesses || is_current)
                 && may_precede_cold_start(cluster, &tail).await
-                && (self.history.is_volume_suspected(volume.id)
+                && (lacks_witnesses
+                    || self.history.is_volume_suspected(volume.id)
                     || tail.may_have_copy(cluster).await)
             {
                 volumes.insert(volume.id);
             }
         }
+        for tail in survey.find_tails(cluster.profile, &view, |_| has_failed) {
+            if !is_loss_accepted(&view, tail.volume) && may_precede_cold_start(cluster, &tail).await
+            {
+                volumes.insert(tail.volume.id);
+            }
+        }
         let may_hide_volume =
             absent.may_hold_unknown_volume && !self.confirm_volume_table(&view, listed_nodes).await;
-        let names = format_names(absent.nodes.iter().map(|node| &node.name));
-        let Some(names) = names.filter(|_| may_hide_volume || absent.may_complete_proof) else {
-            return HistoryState::Consistent;
+        let reason = match format_names(absent.nodes.iter().map(|node| &node.name)) {
+            _ if has_failed => "the tail of a volume could not be examined".to_owned(),
+            Some(names) => format!("these nodes have not shown all their slot files: {names}"),
+            None => "the running holders have lost their slot files".to_owned(),
         };
-        let reason = format!("these nodes have not shown all their slot files: {names}");
-        match volumes.is_empty() {
-            true => HistoryState::Inconclusive(reason),
-            false => HistoryState::Suspected { reason, volumes },
+        if may_hide_volume || !volumes.is_empty() {
+            HistoryState::Suspected { reason, volumes }
+        } else if has_failed || absent.may_complete_proof {
+            HistoryState::Inconclusive(reason)
+        } else {
+            HistoryState::Consistent
         }
     }
 

@@ -33,6 +33,9 @@ pub struct RecoverArguments {
     /// Resume service even if some data cannot be recovered from the reachable nodes. Nothing of it is deleted, and it becomes readable if its holders return
     #[arg(long, requires = "apply")]
     accept_data_loss: bool,
+    /// Resume service even if only the absent nodes may know that a file is withdrawn. Such a file is readable until one of them returns
+    #[arg(long, requires = "apply")]
+    accept_lost_withdrawals: bool,
     /// If only the `cluster` group is lost, do not read 1/48 of all data to find space that was released after the survivor's state. The volumes that differ from that state are still read. Has no effect once a catalog shard has been recovered
     #[arg(long, requires = "apply")]
     skip_release_scan: bool,
@@ -62,6 +65,7 @@ impl RecoverArguments {
         }
         let options = RecoveryOptions {
             accept_data_loss: self.accept_data_loss,
+            accept_lost_withdrawals: self.accept_lost_withdrawals,
             skip_release_scan: self.skip_release_scan,
         };
         let report = recovery
@@ -69,9 +73,20 @@ impl RecoverArguments {
             .await
             .context("the recovery is unfinished; run the command again to continue it")?;
         self.output.print_report(&report)?;
+        let (mut causes, mut flags) = (Vec::new(), Vec::new());
+        if !report.losses.is_empty() && !self.accept_data_loss {
+            causes.push("some data cannot be recovered");
+            flags.push("--accept-data-loss");
+        }
+        if report.may_lack_withdrawals && !self.accept_lost_withdrawals {
+            causes.push("only the absent nodes may know that a file is withdrawn");
+            flags.push("--accept-lost-withdrawals");
+        }
         ensure!(
             report.is_complete,
-            "some data cannot be recovered, so the groups stay closed; start more nodes and run the command again, or add --accept-data-loss"
+            "{}, so the groups stay closed; start more nodes and run the command again, or add {}",
+            causes.join(", and "),
+            flags.join(" ")
         );
         Ok(())
     }
@@ -215,6 +230,12 @@ impl Report for RecoveryReport {
             writeln!(
                 output,
                 "Unreconciled volume\t{volume}; it is kept as it is until its holders return"
+            )?;
+        }
+        if self.may_lack_withdrawals {
+            writeln!(
+                output,
+                "Withdrawals\tmay be missing; repeat the recent ones before you resume any access"
             )?;
         }
         if losses.is_empty() {

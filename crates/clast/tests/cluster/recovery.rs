@@ -439,7 +439,11 @@ async fn losses_are_reported_and_returning_voters_are_fenced() {
     cluster.wait_until_repaired().await;
 
     cluster.run_dev("destroy", victims);
-    let report = run_recovery(&cluster, &["--apply", "--accept-data-loss"]);
+    let options = ["--apply", "--accept-data-loss", "--accept-lost-withdrawals"];
+    let output = cluster.try_command(&[&RECOVER[..], &options[..2]].concat());
+    crate::cli::assert_failure(&output, &["add --accept-lost-withdrawals"]);
+    assert_catalog_closed(&cluster).await;
+    let report = run_recovery(&cluster, &options);
     assert_eq!(report["losses"]["unreadable_objects"], all_objects);
     for site in ["site-0", "site-1", "site-2"] {
         cluster.run_dev("add", &["--site", site, "--count", "2"]);

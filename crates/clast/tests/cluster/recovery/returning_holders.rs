@@ -24,7 +24,8 @@ pub const OPTIONS: [&str; 4] = [
 pub async fn accept_data_loss(cluster: &TestCluster, nodes: &[String]) -> Value {
     cluster.run_dev("start", nodes);
     wait_for_nodes(cluster).await;
-    run_recovery(cluster, &["--apply", "--accept-data-loss"])
+    let risks = ["--accept-data-loss", "--accept-lost-withdrawals"];
+    run_recovery(cluster, &[&["--apply"], &risks[..]].concat())
 }
 
 async fn are_volumes_reconciled(cluster: &TestCluster) -> bool {
@@ -57,6 +58,7 @@ async fn unreadable_volumes_return_with_their_keys_after_a_recovery_from_a_stale
     backup.restore_as_only_survivor(&cluster, "");
     let report = accept_data_loss(&cluster, &nodes[..3]).await;
     assert!(report["object_count"].as_u64() <= Some(4), "{report}");
+    assert_eq!(report["may_lack_withdrawals"], true);
     assert!(
         report["losses"]["unreadable_volumes"][2].is_u64(),
         "{report}"
