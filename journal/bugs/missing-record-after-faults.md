@@ -21,6 +21,17 @@ The recovery replaced three files whose holders had been running, so the lost hi
 The file in question returned after the first scan, with the expected length, and was not audited. That is the documented limit of the [scan](../../docs/recovery.md#limits).
 
 The harness allows for a missed release only if more slots than the tolerance have zeroed the record. Allowing it for fewer was tried, and undone: an independent tester (a model) showed that
-a short file or a zeroed manifest copy could then pass. So this case stays open, and can fail a schedule again.
+a short file or a zeroed manifest copy could then pass.
+
+`test_no_slot_lacks_a_record_that_the_verdict_counts` later reproduced such a state: two holders had applied a release, and the recovery reached one. It had seen the hole, and dropped that evidence twice:
+
+- A hole that the scan found became damage only if the range was undecodable. Now every one does.
+- A hole in one slot said nothing about the unaudited ones, although a release goes to all. A data record with such a hole is now marked as unreferenced unless a manifest refers to it, so the verdict no longer
+  counts it, and `release-unreferenced` completes the release.
+
+Listing the record as damage of every unaudited slot was rejected, because bit rot in a few slots would then make real data undecodable. A full scrub after each recovery was rejected too: it reads 48 times as much as
+the scan, and skips the absent holders.
+
+Two cases remain, in which the missing record is still one that the lost history released, so no file needs it: no audited file shows the hole, or the record is a replaced manifest copy. The periodic scrub finds both.
 
 The choice of the file has a test in `crates/clast-harness/src/faults/storage/tests.rs`, which failed without it.

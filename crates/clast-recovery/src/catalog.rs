@@ -146,10 +146,11 @@ impl<'a> Rebuild<'a> {
     pub(crate) async fn scan_volume(&self, volume: &Volume) -> Result<(), MetadataError> {
         let (id, committed) = (volume.id, 0..volume.committed_length);
         let mut scanned = find_known_holes(self.cluster.profile, volume);
+        let mut evidence = ReleaseEvidence::default();
         if let Some(holes) = self.holes.lock().get(&id) {
             scanned.extend(holes.uncommitted.iter());
+            evidence.gaps = holes.gaps.clone();
         }
-        let mut evidence = ReleaseEvidence::default();
         // An earlier recovery of `cluster` may have skipped this scan, or lacked the volume's holders.
         let cluster_epoch = self
             .cluster
@@ -210,6 +211,7 @@ impl<'a> Rebuild<'a> {
                 holes.undecodable.insert(range.clone());
                 holes.unreferenced.insert(range);
             }
+            holes.partial_releases = evidence.partial_releases;
             holes.absences = evidence.absences;
             holes
                 .absences

@@ -37,6 +37,11 @@ impl SlotCoverage {
         self.witnessed_length.is_none() || retained_ranges.any(|range| holes.overlaps(&range))
     }
 
+    /// Returns the ranges below the witnessed length for which no file of the slot has a record.
+    pub(crate) fn find_gaps(&self) -> Vec<Range<u64>> {
+        (self.present).find_gaps(0..self.witnessed_length.unwrap_or(0))
+    }
+
     /// Returns the ranges that the slot is known to lack, if its files have no record.
     pub(crate) fn find_holes_if_empty(&self) -> Option<RangeSet> {
         let length = self.witnessed_length.filter(|_| self.present.is_empty())?;

@@ -114,7 +114,7 @@ struct ChunkChecker<'a> {
 }
 
 impl ChunkChecker<'_> {
-    /// Removes the undecodable `chunks` from the unreferenced holes, and returns their volumes.
+    /// Keeps `chunks` from being marked as unreferenced, and returns the volumes of the undecodable ones.
     fn retain_undecodable_chunks(
         &mut self,
         chunks: impl Iterator<Item = ChunkRef>,
@@ -123,11 +123,11 @@ impl ChunkChecker<'_> {
         for ChunkRef { address, .. } in chunks {
             if !self.is_decodable(address) {
                 volumes.insert(address.volume);
-                if let Some(holes) = self.holes.get_mut(&address.volume) {
-                    holes
-                        .unreferenced
-                        .remove(get_record_range(self.profile, address));
-                }
+            }
+            if let Some(holes) = self.holes.get_mut(&address.volume) {
+                let range = get_record_range(self.profile, address);
+                holes.unreferenced.remove(range.clone());
+                holes.partial_releases.remove(range);
             }
         }
         volumes

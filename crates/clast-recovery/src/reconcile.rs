@@ -84,6 +84,11 @@ pub(crate) struct Holes {
     pub unreferenced: RangeSet,
     /// The undecodable ranges that were never committed, so that no client has seen a manifest copy in them.
     pub uncommitted: RangeSet,
+    /// The ranges inside a slot's files for which they have no record.
+    pub gaps: RangeSet,
+    /// The data records that one slot has proven and another has a gap for. A release in the lost history
+    /// may have reached unaudited slots too, so they are marked unless a manifest refers to them.
+    pub partial_releases: RangeSet,
     /// The ranges that slots lack although the entry does not list them as damaged.
     pub absences: BTreeMap<SlotIndex, RangeSet>,
     /// The holes of the slots whose files have no record at all. A scan cannot audit such a file
@@ -196,6 +201,8 @@ impl Evidence {
                 undecodable,
                 unreferenced,
                 uncommitted,
+                gaps: slots.iter().flat_map(SlotCoverage::find_gaps).collect(),
+                partial_releases: RangeSet::default(),
                 absences: BTreeMap::new(),
                 empty_slots: (0..)
                     .map(SlotIndex)

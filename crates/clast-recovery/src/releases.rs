@@ -54,6 +54,10 @@ pub(crate) async fn sort_by_hole_bytes(
 pub(crate) struct ReleaseEvidence {
     /// The ranges in which each slot claims to have no valid record.
     pub absences: BTreeMap<SlotIndex, RangeSet>,
+    /// The ranges that slots were known to lack before the scan.
+    pub gaps: RangeSet,
+    /// The proven records that overlap `gaps` or `absences`, except for manifest copies.
+    pub partial_releases: RangeSet,
     /// The records that one slot has proven and another lacks. Further slots are audited on these
     /// and not on `absences`, because honest nodes would confirm a claim that splits a record.
     disputed: RangeSet,
@@ -67,7 +71,11 @@ impl ReleaseEvidence {
     }
 
     pub fn add_proven_record(&mut self, kind: ChunkKind, range: Range<u64>) {
-        if self.absences.values().any(|absent| absent.overlaps(&range)) {
+        let is_disputed = self.absences.values().any(|absent| absent.overlaps(&range));
+        if kind != ChunkKind::ManifestCopy && (is_disputed || self.gaps.overlaps(&range)) {
+            self.partial_releases.insert(range.clone());
+        }
+        if is_disputed {
             self.disputed.insert(range.clone());
             if kind == ChunkKind::ManifestCopy {
                 self.disputed_copies.insert(range);

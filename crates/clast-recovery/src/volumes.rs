@@ -276,6 +276,8 @@ pub(crate) async fn finalize_volumes(
             volume.unreconciled |=
                 !entry.is_unreconciled() && report.unreconciled_volumes.contains(&entry.id);
             let mut unreferenced = holes.unreferenced.clone();
+            // The reconciler decides on the undecodable ranges that absent files may complete.
+            unreferenced.extend(holes.partial_releases.difference(&holes.undecodable).iter());
             for loss in
                 (report.losses.unreadable_ranges.iter()).filter(|loss| loss.volume == entry.id)
             {
@@ -297,14 +299,10 @@ pub(crate) async fn finalize_volumes(
         .await
 }
 
-/// Makes each slot list what it lacks of the holes that are not released.
+/// Makes each slot list what the scan found it to lack, unless that is released.
 fn mark_damaged_ranges(volume: &mut Volume, holes: &Holes) {
     for (index, absences) in &holes.absences {
-        let damaged = &mut volume.slots[index.as_usize()].damaged;
-        let confirmed = absences
-            .iter()
-            .filter(|range| holes.undecodable.overlaps(range));
-        confirmed.for_each(|range| damaged.insert(range));
+        (volume.slots[index.as_usize()].damaged).extend(absences.iter());
     }
     for slot in volume
         .slots
