@@ -114,6 +114,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [Metadata that is older than the slot files](old-metadata.md)
 - [Volumes that stay unreconciled](unreconciled-volumes.md)
 - [A finalization destroys nothing](finalization-destroys-nothing.md)
+- [What cannot be ruled out is refused](refusing-what-cannot-be-ruled-out.md)
+- [A finalization destroys nothing](finalization-destroys-nothing.md)
 
 ## Structure and operation
 
