@@ -33,6 +33,7 @@ Each entry records one design decision: the problem, the options with their meas
 
 - [First bootstrap](bootstrap.md)
 - [Rejoin and cold start](rejoin-and-cold-start.md)
+- [Voters in a maintenance window](voters-in-maintenance.md)
 - [Damaged replicas](replica-damage.md)
 - [A poisoned store with intact files](poisoned-store.md)
 - [Hung and full metadata disks](metadata-disk.md)

@@ -54,3 +54,30 @@ times its answer. So the rows are stored twice. The second copy also gives each 
 
 The seeded property passed for 1,800 seeds with 1.56 million rows, of which 60 seeds run by default. Its files arrive late, twice and out of order, with jitter, overlaps and drifting rates, beside corrections, rebuilt indices, failed and
 delayed commands, and recoveries. It leaves out spans of a single sample beside overlaps, and gaps within 0.01% of the tolerance, where a summary may join other spans than the files do.
+
+Not every condition of a summary has been disabled in turn to see that the property fails without it.
+
+## Measurements
+
+docs/waveforms.md has the table and the commands. The machine had a load average of 250 to 480, so these are CPU times, with 1.3 million files. Each line is the gain of one index by itself.
+
+| | Before | After |
+|---|---|---|
+| Index by time: a minute of 9,000 stations | 26.7 s | 0.39 s |
+| ... of 1,000 stations | 2.7 s | 0.12 s |
+| ... of 32 stations | 119 ms | 89 ms. With a tenth of the files it lost, 83 ms against 36 ms, so 32 is about the threshold |
+| Trees: the extent of 27,000 channels | 413 | 0.28 s |
+| ... of a station's ten years | 413 | 29 ms |
+
+The benchmark had stopped working before this change. No process believes a leader without a follower, so groups of one voter were never found.
+
+## What is left
+
+- **Space.** The tables grew from 1.4 to 2.9 GiB, measured before compactions could drop the queue and rewritten nodes. Rows by time could be stored once per file, and nodes without field names.
+- **A row costs about 180 µs on each voter**, probably for its five range scans; no profile confirms it. That is nothing at 27 rows a second, but a query waits for the queue after a burst. The first extent after 216,000 rows took 81 s
+  with two shards, where a thread got about a tenth of a core, and over 120 s in a debug build. A query and the background task also apply the same rows side by side.
+- **A build starts at the same station in every shard**, so all first load one home shard. It has no rate limit, and only the log shows its progress.
+- **The recovery of one shard rebuilds all trees.** With a checkpoint of that shard, only its changed files and its stations would need that.
+- **A window on the whole network** reads both edges of every channel: 4.5 s of CPU for 27,000. Older channels add up to three levels.
+- **`limit` applies at the gateway**, so a `query` of over a million spans gets 413 despite it.
+- **Ten million files** need over 20 GB for each of the two voters, and were not measured.

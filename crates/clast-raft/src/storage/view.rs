@@ -156,7 +156,7 @@ impl Transaction {
     }
 
     /// Keeps the writes so far and starts the command at log index `index`.
-    pub(crate) fn begin_command(&mut self, index: u64) {
+    pub fn begin_command(&mut self, index: u64) {
         self.undo_log.clear();
         self.view.applied_index = index;
     }

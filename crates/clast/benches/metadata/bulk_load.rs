@@ -6,13 +6,17 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use clast_metadata::{Manifest, ManifestInsert, MetadataClient, MetadataError, Rejection};
+use clast_metadata::{
+    Exclusion, FileName, KeyVersion, ManifestInsert, MetadataClient, MetadataError, Rejection,
+    StoredCopy,
+};
 use clast_raft::{GroupId, MachineError, ReadView, StateMachine, Transaction};
 use clast_rpc::encoding::{decode, encode};
 use clast_rpc::{FormatVersion, Identity};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use serde::Serialize;
+use serde::de::IgnoredAny;
 
 use crate::catalog::{BUCKET, build_insert, format_key};
 use crate::hosts::retry_request;
@@ -24,7 +28,14 @@ const CONCURRENCY: usize = 8;
 
 #[derive(Serialize)]
 enum CatalogCommand {
-    ManifestInsert(ManifestInsert),
+    ReserveKey {
+        insert: Box<ManifestInsert>,
+        completed: Option<()>,
+    },
+    PublishKey {
+        name: FileName,
+        copy: StoredCopy,
+    },
 }
 
 /// The catalog machine, which also accepts batches.
@@ -52,10 +63,26 @@ impl StateMachine for BatchingMachine {
             return self.0.apply(command, transaction);
         };
         for index in decode::<Vec<u64>>(batch).expect("a batch is a list of indices") {
-            let command = encode(&CatalogCommand::ManifestInsert(build_insert(BUCKET, index)));
-            let response =
-                decode::<Result<Manifest, Rejection>>(&self.0.apply(&command, transaction)?);
-            assert!(matches!(response, Ok(Ok(_))), "file {index}: {response:?}");
+            let insert = Box::new(build_insert(BUCKET, index));
+            let publication = CatalogCommand::PublishKey {
+                name: insert.manifest.get_name(),
+                copy: StoredCopy {
+                    version: KeyVersion::new(&insert.manifest, &Exclusion::default()),
+                    chunks: insert.owned_chunks[..1].into(),
+                    is_shared: false,
+                },
+            };
+            let reservation = CatalogCommand::ReserveKey {
+                insert,
+                completed: None,
+            };
+            for command in [reservation, publication] {
+                // A reservation rolls back the earlier writes of its command.
+                transaction.begin_command(transaction.get_applied_index());
+                let response = self.0.apply(&encode(&command), transaction)?;
+                let response = decode::<Result<IgnoredAny, Rejection>>(&response);
+                assert!(matches!(response, Ok(Ok(_))), "file {index}: {response:?}");
+            }
         }
         Ok(Vec::new())
     }

@@ -21,27 +21,44 @@ use crate::measurement::measure_latency;
 use crate::volumes::SLOT_LENGTH;
 
 pub const BUCKET: &str = "waveforms";
-const STATION_COUNT: u64 = 9000;
-const CHANNELS: [&str; 3] = ["HHE", "HHN", "HHZ"];
+pub const STATION_COUNT: u64 = 9000;
+pub const CHANNELS: [&str; 3] = ["HHE", "HHN", "HHZ"];
 const CHUNKS_PER_FILE: u64 = 12;
 const RECORD_LENGTH: u64 = 132_224;
-const FILE_DURATION_NS: i64 = 1_000_000_000_000;
+pub const FILE_DURATION_NS: i64 = 1_000_000_000_000;
 const FIRST_SAMPLE_TIME_NS: i64 = 1_800_000_000_000_000_000;
 const FILES_PER_DAY: u64 = 86;
+pub const SAMPLE_RATE: f64 = 100.0;
+const SAMPLE_PERIOD_NS: i64 = (1e9 / SAMPLE_RATE) as i64;
+const GAP_DURATION_NS: i64 = FILE_DURATION_NS / 100;
+/// The files from this index on are the consecutive ones of a single further station.
+pub const LONG_STATION_FIRST_INDEX: u64 = 1 << 36;
 
-fn format_station(index: u64) -> String {
-    format!("S{:04}", index % STATION_COUNT)
+pub fn format_station(index: u64) -> String {
+    match index {
+        ..LONG_STATION_FIRST_INDEX => format!("S{:04}", index % STATION_COUNT),
+        _ => "LONG".to_owned(),
+    }
+}
+
+fn get_period(index: u64) -> u64 {
+    (index.checked_sub(LONG_STATION_FIRST_INDEX)).unwrap_or(index / STATION_COUNT)
+}
+
+/// Returns whether the first samples of the file `index` are missing, as they are once a day.
+pub fn follows_gap(index: u64) -> bool {
+    SmallRng::seed_from_u64(!index).random_ratio(1, FILES_PER_DAY as u32)
 }
 
 pub fn format_key(index: u64) -> String {
-    let (station, period) = (format_station(index), index / STATION_COUNT);
+    let (station, period) = (format_station(index), get_period(index));
     let (day, part) = (period / FILES_PER_DAY, period % FILES_PER_DAY);
     let (year, day) = (2027 + day / 365, 1 + day % 365);
     format!("BK/{station}/{year}/{day:03}/BK.{station}.00.{year}.{day:03}.{part:02}.mseed")
 }
 
-fn get_start_time(index: u64) -> i64 {
-    FIRST_SAMPLE_TIME_NS + (index / STATION_COUNT) as i64 * FILE_DURATION_NS
+pub fn get_start_time(index: u64) -> i64 {
+    FIRST_SAMPLE_TIME_NS + get_period(index) as i64 * FILE_DURATION_NS
 }
 
 fn list_names(index: u64, channel: &str) -> [String; 4] {
@@ -71,11 +88,12 @@ pub fn build_insert(bucket: &str, index: u64) -> ManifestInsert {
         let value = serde_json::json!({"V1": {
             "quality": "Data",
             "section": {"start": rng.random::<u16>(), "end": rng.random::<u16>()},
-            "sample_rate": 100.0,
+            "sample_rate": SAMPLE_RATE,
         }});
         SecondaryRow {
             names: list_names(index, channel),
-            interval: start_time..=start_time + FILE_DURATION_NS - 1,
+            interval: start_time + i64::from(follows_gap(index)) * GAP_DURATION_NS
+                ..=start_time + FILE_DURATION_NS - SAMPLE_PERIOD_NS,
             value: clast_rpc::encoding::encode(&value).into(),
         }
     };

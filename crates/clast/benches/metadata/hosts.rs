@@ -25,6 +25,9 @@ const NODE_CAPACITY: u64 = 400_000_000_000_000;
 /// Short enough that a new voter needs a snapshot although the log consists of batches.
 const RETAINED_ENTRY_COUNT: u64 = 100;
 
+/// Enough to create a cluster.
+const SEED_COUNT: usize = 60;
+
 /// Makes the probes of a node fail, or succeed again.
 #[derive(Serialize, Deserialize)]
 pub struct SetFailure(pub bool);
@@ -63,7 +66,12 @@ impl Cluster {
             .map(|_| clast_rpc::bind_listener(([127, 0, 0, 1], 0).into()))
             .collect::<Result<Vec<_>, _>>()?;
         let seed = listeners[0].local_addr()?;
-        let nodes = listeners
+        // A process believes a leader that has few followers only if a seed is one of them, or knows them.
+        let seeds = listeners[..SEED_COUNT]
+            .iter()
+            .map(|listener| listener.local_addr());
+        let seeds = &seeds.collect::<Result<Vec<_>, _>>()?;
+        let mut starts = listeners
             .into_iter()
             .enumerate()
             .map(async |(index, listener)| {
@@ -75,8 +83,8 @@ impl Cluster {
                     directory_error: None,
                     directory: directory.clone(),
                     advertised_address: address,
-                    seeds: vec![seed],
-                    may_bootstrap: true,
+                    seeds: seeds[..if index < SEED_COUNT { SEED_COUNT } else { 1 }].to_vec(),
+                    may_bootstrap: index < SEED_COUNT,
                     data: Default::default(),
                     voter_count: options.voters.into(),
                     timing: Timing {
@@ -111,7 +119,8 @@ impl Cluster {
                     directory,
                 })
             });
-        let nodes = try_join_all(nodes).await?;
+        let mut nodes = try_join_all(starts.by_ref().take(SEED_COUNT)).await?;
+        nodes.extend(try_join_all(starts).await?);
         let bundle = authority.issue(Role::Gateway, "loader", "site-0")?;
         clast_runtime::cluster::activate_format(&bundle, clast_rpc::FormatVersion::LATEST)?;
         let raft = RaftClient::new(Client::new(&bundle, transport), &bundle, vec![seed], None);

@@ -16,6 +16,7 @@ mod measurement;
 #[path = "../../src/memory.rs"]
 mod memory;
 mod replacement;
+mod time_queries;
 mod volumes;
 
 use std::path::PathBuf;
@@ -49,11 +50,17 @@ struct Options {
     #[arg(long, default_value_t = 32)]
     shards: u32,
     /// Number of voters of each group. A real cluster has 23, and each stores all of its group
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=23))]
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(2..=23))]
     voters: u8,
     /// Directory for the temporary stores. With several, the nodes take them in turn
     #[arg(long = "directory", value_name = "DIR", default_values_os_t = [std::env::temp_dir()])]
     directories: Vec<PathBuf>,
+    /// Measure only availability queries and wide searches, at the full size
+    #[arg(long)]
+    time_queries: bool,
+    /// Number of consecutive files that one further station has for those queries. The default is ten years
+    #[arg(long, default_value_t = 315_576, value_parser = clap::value_parser!(u64).range(2..))]
+    long_station_files: u64,
     /// Passed by `cargo bench`
     #[arg(long, hide = true)]
     bench: bool,
@@ -111,6 +118,9 @@ fn main() -> anyhow::Result<()> {
     runtime.spawn(memory::trim_periodically());
     match &options.gateway {
         Some(options) => runtime.block_on(gateway::measure_gateway(options)),
+        None if options.time_queries => {
+            runtime.block_on(time_queries::measure_time_queries(&options))
+        }
         None => runtime.block_on(measure_cluster(&options)),
     }
 }
