@@ -49,4 +49,27 @@ explains most of its median.
 | | New, while reads still used a slow site | 0 of 470 | 24 s | 28 | 976 ms | 121 |
 | | New | 0 of 424 | 28 s | 28 | 550 ms | 34 |
 
-The slow requests are nearly all in the first 10 s, before the table has its samples.
+The slow reads are mostly in the first 10 s, before the table has its samples. The gateways took 7 to 23 s to notice the lossy site, which is the time of its slowest uploads.
+
+These runs of `benchmarks/run_testbed.py` compare 3f7d973d with the table and the new budget together, in a release build without LTO and with volumes of 48 slots. Each is one run. Other jobs kept
+all processors busy, so differences of a tenth mean nothing.
+
+| Scenario | Figure | 3f7d973d | New |
+|---|---|---|---|
+| `main --rate 650`, 20 s, clocks slowed 6 times | Read p99; of the worst second | 222; 430 ms | 245; 1,073 ms |
+| | Upload median | 1.9 s | 2.0 s |
+| The same at 300 with `--stall-percent 5` | Read p99 | 508 ms | 557 ms |
+| | Upload median; p99 | 4.8; 11.6 s | 2.6; 5.5 s |
+| | Volumes closed for a late holder | 13 | 0 |
+| | Hedged runs per read, of 3.4 direct ones | 1.36 | 1.32 |
+| `overload-links`, 2 GiB, 15 s, clocks slowed 3 times, in the overload | Reads/s, of a possible 104 | 47 | 47 |
+| | Hedged runs per read; runs of global recoveries | 8.2; 0.1 | 3.0; **14.1** |
+
+The last row was a new storm. Full links are unevenly late, so some counted as slow, and reads recovered around them without a budget. Reads now avoid a slow link only while its lag is ten
+times the congestion delay, and a congested gateway sends no trial for a disk that it does not avoid.
+
+## Open
+
+- Reads under stalls have gained nothing, because the rules for when to hedge are unchanged.
+- The burst of 500 runs exceeds the share for a long time at a gateway with little traffic, and hedges around a suspect have no budget.
+- An acknowledgement still waits up to 5 s for a silent holder before it writes the stripe again.

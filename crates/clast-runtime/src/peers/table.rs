@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::congestion::CongestionMeter;
 use super::disk::{DiskKey, DiskLoad, DiskRecord};
 use super::fault::{Fault, Role};
-use super::link::{Link, Transfer, TypicalLatency};
+use super::link::{LATE_LAG, Link, Transfer, TypicalLatency};
 use super::transfers::TransferMonitor;
 
 /// A node that is awaited, and has answered nothing for this long, gets a probe.
@@ -31,6 +31,8 @@ pub(super) const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const SLOW_LAG: Duration = Duration::from_millis(500);
 /// How long a link or site is slow after the last evidence, unless that is a repeat.
 pub(super) const SLOW_DURATION: Duration = Duration::from_secs(15);
+/// Reads avoid a slow node only while its lag is this many times the congestion delay.
+const CONGESTION_FACTOR: u32 = 10;
 /// Writes wait at least this long for a silent node.
 const MIN_WRITE_SILENCE: Duration = Duration::from_millis(300);
 /// The effect of one append on the append tail is at most this, and halves in `TAIL_HALF_LIFE`.
@@ -289,9 +291,15 @@ impl HealthTable {
         self.find_lag(self.nodes.get(&node.id)?, now)
     }
 
-    /// If too many nodes are slow, a recovery would use slow ones too.
+    /// Returns the lag of a slow node, unless so many are slow that it is no exception.
+    fn find_exceptional_lag(&self, record: &NodeRecord, now: Instant) -> Option<Duration> {
+        (self.find_lag(record, now)).filter(|_| self.slow_node_count <= self.get_avoidance_limit())
+    }
+
+    /// A recovery waits for several other queues, and makes them longer.
     fn is_link_avoided(&self, record: &NodeRecord, now: Instant) -> bool {
-        self.find_lag(record, now).is_some() && self.slow_node_count <= self.get_avoidance_limit()
+        (self.find_exceptional_lag(record, now))
+            .is_some_and(|lag| lag >= CONGESTION_FACTOR * self.congestion.get_delay(now))
     }
 
     // Disks and reads.
@@ -383,7 +391,7 @@ impl HealthTable {
         record.last_answer_time = Some(now);
         let min_latency = record.min_read_latency.unwrap_or(latency).min(latency);
         record.min_read_latency = Some(min_latency);
-        if !self.is_link_avoided(&self.nodes[&node.id], now) {
+        if (self.find_exceptional_lag(&self.nodes[&node.id], now)).is_none() {
             self.congestion.record_delay(latency - min_latency, now);
         }
     }
@@ -395,7 +403,7 @@ impl HealthTable {
     }
 
     /// Makes the disk with `file` stuck, unless too many are. Returns the disk and the time of its
-    /// trial read, or `None` if it already has one.
+    /// trial read, or `None` if it already has one, or if congestion explains the read.
     pub fn start_trial(
         &mut self,
         node: &Node,
@@ -406,6 +414,9 @@ impl HealthTable {
         let limit = (self.disk_count / DISKS_PER_STUCK_DISK).max(MIN_STUCK_LIMIT);
         let disks = self.nodes.values().flat_map(|record| record.disks.values());
         let is_within_limit = disks.filter(|disk| disk.stuck_time.is_some()).count() < limit;
+        if !is_within_limit && self.congestion.get_delay(now) >= LATE_LAG {
+            return None;
+        }
         let disk = self.get_disk_mut(node.id, key);
         if is_within_limit {
             disk.stuck_time.get_or_insert(now);

@@ -165,6 +165,21 @@ fn reads_avoid_no_link_if_too_many_are_slow() {
 }
 
 #[test]
+fn congestion_stops_the_recoveries_around_slow_links_and_the_optional_trials() {
+    for (delay_ms, is_congested) in [(50, false), (1000, true)] {
+        let mut fixture = Fixture::new();
+        (0..3).for_each(|_| fixture.append_runs(|id| if id == 7 { 4000 } else { 50 }));
+        for _ in 0..200 {
+            (fixture.table.congestion).record_delay(from_ms(delay_ms), fixture.now);
+        }
+        assert_eq!(fixture.list_suspects().is_empty(), is_congested);
+        let trials = (0..5)
+            .filter_map(|id| (fixture.table).start_trial(&fixture.get_node(id), FILE, fixture.now));
+        assert_eq!(trials.count(), if is_congested { 2 } else { 5 });
+    }
+}
+
+#[test]
 fn site_that_loses_packets_is_slow_and_random_pauses_are_not() {
     for seed in 0..20 {
         let (mut fixture, mut rng) = (Fixture::new(), StdRng::seed_from_u64(seed));
