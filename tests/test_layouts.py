@@ -62,7 +62,8 @@ def test_grid_carries_reads_and_writes_through_the_loss_of_a_site(clast_binary, 
             "the site may stop",
         )
         kill_nodes(cluster, nodes)
-        assert cluster.get_report("status")["durability"]["min_loss_margin"] == 2
+        durability = cluster.get_report("status")["durability"]
+        assert (durability["min_loss_margin"], durability["min_readable_loss_margin"]) == (2, 2)
 
         previous_counts = count_runs(cluster)
         for start in range(0, len(data), 2 * MIB):

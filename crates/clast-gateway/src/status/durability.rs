@@ -94,10 +94,11 @@ pub(super) fn assess_durability<'a>(
         let compute_margin = |ranges| compute_remaining_margin(profile, topology, volume, ranges);
         let loss_margin = compute_margin(&loss.acknowledged);
         // The unit rows of a volume that cannot be decoded are still read, and each has one holder.
-        let unavailable_count = (volume.slots.len() - available.len()) as i64;
+        let available_slots = Vec::from_iter(available.iter().map(|&(index, _)| index));
+        let slot_margin = compute_chunk_margin(volume.get_layout(profile), &available_slots);
         report.min_readable_loss_margin = (report.min_readable_loss_margin)
             .min(compute_margin(&loss.undecodable))
-            .min((tolerance - unavailable_count).max(0));
+            .min(slot_margin.max(0));
         report.min_loss_margin = report.min_loss_margin.min(loss_margin);
         *report
             .volume_counts_by_margin

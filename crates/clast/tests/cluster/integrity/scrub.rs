@@ -112,10 +112,10 @@ async fn measure_revealed_rank(fixture: &Fixture, indices: Range<usize>) -> usiz
     max_rank
 }
 
-/// One test covers both properties, because a cluster of 62 nodes is expensive to start.
+/// One test covers both properties, because a cluster of 66 nodes is expensive to start.
 #[tokio::test]
 async fn default_code_reveals_no_chunk_in_repair_and_survives_rot_in_twenty_slots() {
-    let fixture = Fixture::start_wide("62", "64MiB", 8).await;
+    let fixture = Fixture::start_wide("66", "64MiB", 8).await;
     verify_scattered_bit_rot(&fixture).await;
     for node in fixture.list_nodes() {
         fixture.cluster.set_fault(&node, "log_rows", true);
