@@ -77,7 +77,9 @@ def test_every_named_metric_exists(small_cluster, paths):
     actual = {series.partition("{")[0] for series in fetch_metrics(small_cluster)}
     assert len(expected) > 15
     # That series exists only while a disk is faulty, which test_disks.py covers.
-    assert expected - actual == {"clast_cluster_disk_fault"}
+    assert "clast_cluster_disk_fault" not in actual
+    # The other exists once a fetch has been slow, which test_testbed.py covers.
+    assert expected - actual <= {"clast_cluster_disk_fault", "clast_read_tail_fetches_total"}
 
 
 @pytest.fixture
