@@ -55,7 +55,7 @@ times its answer. So the rows are stored twice. The second copy also gives each 
 The seeded property passed for 1,800 seeds with 1.56 million rows, of which 60 seeds run by default. Its files arrive late, twice and out of order, with jitter, overlaps and drifting rates, beside corrections, rebuilt indices, failed and
 delayed commands, and recoveries. It leaves out spans of a single sample beside overlaps, and gaps within 0.01% of the tolerance, where a summary may join other spans than the files do.
 
-Not every condition of a summary has been disabled in turn to see that the property fails without it.
+Six conditions were disabled in turn, and the default seeds found each: overlaps (seed 1), a neighbour of counted spans in a query and in an update (41), drifting rates (5), the version of an exclusion (5) and `asof` (0).
 
 ## Measurements
 
