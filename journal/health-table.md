@@ -37,19 +37,21 @@ and other callers that need a fresh report rather than a judgement.
 ## Measurements
 
 An independent tester (a model) wrote the scenario: 60 nodes and 6 gateways in network namespaces, with uploads of 10 kB and 8 MiB and reads of 4 MiB for 60 s after the fault.
-Each row is one run on a shared 32-core machine. The old program was a release build on a quiet machine. The new one was an unoptimized build at a load average of over 100, which
-explains most of its median.
+Each row is one run on a shared 32-core machine. The old program was a release build on a quiet machine. The new ones ran at a load average of over 100. "New" is an unoptimized build, and "Final" a
+release build with the rule for congestion below.
 
 | Fault | Program | Failed uploads | Slowest upload | Volumes | Read p99 | Reads over 0.5 s |
 |---|---|---|---|---|---|---|
 | Five nodes or a site killed | 3f7d973d | 0 | 0.3 s | 18 | 79 ms | 0 |
 | Five nodes at 2 Mbit/s | 3f7d973d | 23 of 509 | 32 s | 31 | 845 ms | 334 |
 | | New | 0 of 556 | 7 s | 27 | 301 ms | 24 |
+| | Final | 0 of 715 | 1.2 s | 22 | 288 ms | 33 |
 | A site loses 40% | 3f7d973d | 33 of 138 | 50 s | 94 | 848 ms | 90 |
 | | New, while reads still used a slow site | 0 of 470 | 24 s | 28 | 976 ms | 121 |
 | | New | 0 of 424 | 28 s | 28 | 550 ms | 34 |
+| | Final | 0 of 600 | 16 s | 21 | 317 ms | 6 |
 
-The slow reads are mostly in the first 10 s, before the table has its samples. The gateways took 7 to 23 s to notice the lossy site, which is the time of its slowest uploads.
+The slow reads are mostly in the first 10 s, before the table has its samples. In the last unoptimized run, the gateways took 7 to 23 s to notice the lossy site. A current silence has counted as a sample since.
 
 These runs of `benchmarks/run_testbed.py` compare 3f7d973d with the table and the new budget together, in a release build without LTO and with volumes of 48 slots. Each is one run. Other jobs kept
 all processors busy, so differences of a tenth mean nothing.
@@ -66,7 +68,8 @@ all processors busy, so differences of a tenth mean nothing.
 | | Hedged runs per read; runs of global recoveries | 8.2; 0.1 | 3.0; **14.1** |
 
 The last row was a new storm. Full links are unevenly late, so some counted as slow, and reads recovered around them without a budget. Reads now avoid a slow link only while its lag is ten
-times the congestion delay, and a congested gateway sends no trial for a disk that it does not avoid.
+times the congestion delay, and a congested gateway sends no trial for a disk that it does not avoid. The same overload then served **70 reads/s**, with 1.8 hedged runs
+and 0.1 of global recoveries per read, and 4.4 MB between sites instead of 7.1. The two rows of `main` were not repeated.
 
 ## Open
 
