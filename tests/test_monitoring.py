@@ -78,7 +78,7 @@ def test_every_named_metric_exists(small_cluster, paths):
     assert len(expected) > 15
     # That series exists only while a disk is faulty, which test_disks.py covers.
     assert "clast_cluster_disk_fault" not in actual
-    # The other exists once a fetch has been slow, which test_testbed.py covers.
+    # The other exists once a fetch has been slow.
     assert expected - actual <= {"clast_cluster_disk_fault", "clast_read_tail_fetches_total"}
 
 

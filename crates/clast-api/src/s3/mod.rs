@@ -131,9 +131,11 @@ impl SignedService {
 
     async fn run_operation(&self, request: HttpRequest) -> S3Result<HttpResponse> {
         let mut request = verify_signature_v2(request, &self.domains, &self.authorizer).await?;
-        unsupported::reject_bucket_tags(&mut request, &self.domains).await?;
         let monitor = request.extensions().get::<Arc<BodyMonitor>>().cloned();
-        let result = call_service(&self.service, request).await;
+        let result = match unsupported::reject_bucket_tags(&mut request, &self.domains).await {
+            Ok(()) => call_service(&self.service, request).await,
+            Err(error) => Err(error),
+        };
         if let Some(error) = monitor.and_then(|monitor| monitor.get_violation()) {
             return Err(error);
         }
