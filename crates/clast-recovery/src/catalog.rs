@@ -97,8 +97,8 @@ pub(crate) struct Rebuild<'a> {
     /// The first proof that an open shard has lost changes.
     pub lost_history: OnceLock<String>,
     pub holes: Mutex<&'a mut HoleTable>,
-    /// The manifest copies that one slot has proven and another lacks.
-    pub disputed_copies: Mutex<Vec<ChunkRef>>,
+    /// The manifest copies that a slot has proven, but that are reported as unreadable.
+    pub unreadable_copies: Mutex<Vec<ChunkRef>>,
     /// The withdrawals in the copies of closed shards, each with the content hash of its copy.
     pub deferred_withdrawals: Mutex<Vec<(Withdrawal, Hash)>>,
     /// Each key and content hash that has moved to an alternate key.
@@ -129,7 +129,7 @@ impl<'a> Rebuild<'a> {
             displaced_contents: Mutex::default(),
             lost_history: OnceLock::new(),
             holes: Mutex::new(holes),
-            disputed_copies: Mutex::default(),
+            unreadable_copies: Mutex::default(),
             copy_permits: Semaphore::new(MAX_CONCURRENT_COPY_COUNT),
             reader,
             assembler: Mutex::new(ManifestAssembler::new(cluster.keys.manifest_mac)),
@@ -291,13 +291,6 @@ impl<'a> Rebuild<'a> {
                 evidence.add_proven_record(record.kind, record_range.clone());
                 scanned.insert(record_range);
             }
-            let disputed = (copies.iter())
-                .filter(|copy| evidence.is_disputed(copy.address.offset))
-                .map(|copy| ChunkRef {
-                    address: copy.address,
-                    hash: copy.chunk_hash,
-                });
-            self.disputed_copies.lock().extend(disputed);
             for damaged in outcome.damaged {
                 // A node stops reading in a long run of damage, so its end may hold records.
                 if damaged.end - damaged.start <= SURVEY_WINDOW_LENGTH {

@@ -43,6 +43,7 @@ impl Rebuild<'_> {
                 if self.has_shards() {
                     let range = get_record_range(self.cluster.profile, address);
                     self.report.lock().losses.add_range(address.volume, range);
+                    self.unreadable_copies.lock().push(chunk);
                 }
                 return Ok(());
             };

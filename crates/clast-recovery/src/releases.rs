@@ -83,10 +83,6 @@ impl ReleaseEvidence {
         }
     }
 
-    pub fn is_disputed(&self, offset: u64) -> bool {
-        self.disputed.contains(offset)
-    }
-
     pub fn iter_disputed_ranges(&self) -> impl Iterator<Item = Range<u64>> {
         self.disputed.iter()
     }

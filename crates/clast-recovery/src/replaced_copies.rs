@@ -21,17 +21,15 @@ use crate::runs::get_record_range;
 type UnreadableCopies = HashMap<Hash, Vec<VolumeRange>>;
 
 impl Rebuild<'_> {
-    /// Turns each disputed, unreadable copy that has a readable duplicate from a loss into a hole.
+    /// Turns each unreadable copy that has a readable duplicate from a loss into a hole.
     ///
     /// This audits the volumes again if there are such copies, because the hashes of all copies
     /// would not fit in memory during the first scan.
     pub(crate) async fn resolve_replaced_copies(&self, view: &ClusterView, concurrency: usize) {
         let mut unreadable = UnreadableCopies::new();
-        for ChunkRef { address, hash } in self.disputed_copies.lock().drain(..) {
+        for ChunkRef { address, hash } in self.unreadable_copies.lock().drain(..) {
             let range = self.get_volume_range(address);
-            if self.report.lock().losses.unreadable_ranges.contains(&range) {
-                unreadable.entry(hash).or_default().push(range);
-            }
+            unreadable.entry(hash).or_default().push(range);
         }
         let unreadable = Mutex::new(unreadable);
         stream::iter(view.archive_volumes())

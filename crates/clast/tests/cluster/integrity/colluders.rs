@@ -235,8 +235,11 @@ async fn measure_spread(fixture: &Fixture) -> Vec<usize> {
     );
     let mut polluted_counts = vec![lose_slots(&[0]).await];
     fixture.cluster.clear_fault(liar, "forgery");
+    let layout = profile
+        .get_layout(fixture.list_volumes().await[0].layout)
+        .unwrap();
     for group in (0..profile.group_count()).rev() {
-        let first_slot = profile.group_layout().group_slots(group).start;
+        let first_slot = layout.group_slots(group).start;
         polluted_counts.push(lose_slots(&[first_slot + 1, first_slot + 2]).await);
     }
     polluted_counts

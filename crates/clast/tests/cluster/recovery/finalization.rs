@@ -36,10 +36,25 @@ async fn release_marked_ranges(cluster: &TestCluster) {
     .await;
 }
 
+/// Returns a cluster and its nodes, the first three of which cannot decode a manifest copy.
+async fn start_with_layout(layout: &str) -> (TestCluster, Vec<String>) {
+    let cluster = start_cluster(&[&OPTIONS[..], &["--layout", layout]].concat()).await;
+    let mut nodes = cluster.load_cluster_file().nodes;
+    if layout == "grid" {
+        // Nodes of three sites could have the unit rows of all three symbols of a copy.
+        nodes.sort_by_key(|node| node.site.clone());
+    }
+    (cluster, nodes.into_iter().map(|node| node.name).collect())
+}
+
 #[tokio::test]
 async fn holders_that_register_after_a_finalization_and_a_release_bring_their_keys_back() {
-    let cluster = start_cluster(&OPTIONS).await;
-    let nodes = list_running_nodes(&cluster);
+    verify_late_registration("groups").await;
+    verify_late_registration("grid").await;
+}
+
+async fn verify_late_registration(layout: &str) {
+    let (cluster, nodes) = start_with_layout(layout).await;
     lose_metadata(&cluster, &["identity.toml", "history"]);
     let report = accept_data_loss(&cluster, &nodes[..3]).await;
     assert_eq!(report["object_count"], 0);
@@ -57,8 +72,12 @@ async fn holders_that_register_after_a_finalization_and_a_release_bring_their_ke
 
 #[tokio::test]
 async fn disks_that_return_after_their_slots_were_replaced_bring_their_keys_back() {
-    let cluster = start_cluster(&OPTIONS).await;
-    let nodes = list_running_nodes(&cluster);
+    verify_late_disks("groups").await;
+    verify_late_disks("grid").await;
+}
+
+async fn verify_late_disks(layout: &str) {
+    let (cluster, nodes) = start_with_layout(layout).await;
     lose_metadata(&cluster, &["identity.toml", "history"]);
     rename_directories(&cluster, &nodes[3..], "volumes", "unmounted");
     let report = accept_data_loss(&cluster, &nodes).await;

@@ -13,7 +13,7 @@ use crate::slot_files::{SLOT_HEADER_LENGTH, get_slot_path};
 
 /// The length of the record of a small manifest's copy.
 const COPY_RECORD_LENGTH: usize = 512;
-/// These tests choose holders by the rows that their slots have without a grid.
+/// Most of these tests choose holders by the rows that their slots have without a grid.
 pub const OPTIONS: [&str; 4] = [
     "--nodes=9",
     "--catalog-shards=1",
@@ -455,7 +455,12 @@ pub fn remount_volumes(cluster: &TestCluster, nodes: &[String]) {
 
 #[tokio::test]
 async fn manifest_copy_that_was_stored_again_and_released_is_not_a_loss() {
-    let cluster = start_cluster(&OPTIONS).await;
+    verify_replaced_copy("groups").await;
+    verify_replaced_copy("grid").await;
+}
+
+async fn verify_replaced_copy(layout: &str) {
+    let cluster = start_cluster(&[&OPTIONS[..], &["--layout", layout]].concat()).await;
     let volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
     // The first symbol of a manifest copy contains this field name in plain text.
     let find_copy = |volume: &VolumeReport| {
