@@ -1,4 +1,4 @@
-"""Marks the tests of open bugs, which the README lists under its known issues."""
+"""Marks the tests of open bugs, which docs/known-issues.md lists."""
 
 import pytest
 
