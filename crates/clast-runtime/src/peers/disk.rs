@@ -32,6 +32,9 @@ pub(super) enum DiskKey {
 pub struct DiskLoad {
     /// The last reported queue delay, or zero if the report is old.
     pub queue_delay: Duration,
+    /// The queue delay that has probably lasted: the lower of the last two reports, less half the age
+    /// of the last. The queue shrinks at about that rate once reads go around it.
+    pub standing_delay: Duration,
     /// The mean disk time of recent reads.
     pub service_time: Duration,
     /// The number of this gateway's unanswered reads.
@@ -56,22 +59,28 @@ pub(super) struct DiskRecord {
     pub fault: Option<Fault>,
     pub has_trial: bool,
     last_report: Option<(Instant, Duration)>,
+    /// The queue delay before `last_report`, or zero if that report was old by then.
+    previous_delay: Duration,
     service_time: Option<Duration>,
 }
 
 impl DiskRecord {
     pub fn record_report(&mut self, report: IoReport, now: Instant) {
         self.refusal_start_time = None;
+        self.previous_delay = self.get_load(now).queue_delay;
         self.last_report = Some((now, report.queue_delay.min(MAX_QUEUE_DELAY)));
         let mean = self.service_time.unwrap_or(INITIAL_SERVICE_TIME);
         self.service_time = Some((7 * mean + report.service_time.min(MAX_SERVICE_TIME)) / 8);
     }
 
     pub fn get_load(&self, now: Instant) -> DiskLoad {
+        let (age, queue_delay) = (self.last_report)
+            .map(|(time, queue_delay)| (now - time, queue_delay))
+            .filter(|&(age, _)| age < REPORT_LIFETIME)
+            .unwrap_or_default();
         DiskLoad {
-            queue_delay: (self.last_report)
-                .filter(|&(time, _)| now - time < REPORT_LIFETIME)
-                .map_or(Duration::ZERO, |(_, queue_delay)| queue_delay),
+            queue_delay,
+            standing_delay: queue_delay.min(self.previous_delay).saturating_sub(age / 2),
             service_time: self.service_time.unwrap_or(INITIAL_SERVICE_TIME),
             open_request_count: self.open_request_count,
         }

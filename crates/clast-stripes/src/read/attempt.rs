@@ -1,13 +1,13 @@
 //! One attempt to fetch the symbols of a window: requests runs, and replans until they suffice.
 //!
 //! A failed or corrupt slot is replaced at once, and so is one whose holder turns out to be
-//! unreachable. A busy holder is awaited, and an overloaded one is replaced only within the budget of
-//! hedges. A hedge cancels nothing: the attempt ends as soon as the records that have arrived
+//! unreachable. A holder that is overloaded, or much busier than the others, is replaced only within the
+//! budget of hedges. A hedge cancels nothing: the attempt ends as soon as the records that have arrived
 //! determine the symbols.
 
 use std::{ops::Range, time::Duration};
 
-use clast_planner::read::{ReadPlan, SlotStatus, plan_read};
+use clast_planner::read::{ReadPlan, SlotStatus, plan_detour, plan_read};
 use clast_protocol::record::Record;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::sleep;
@@ -21,6 +21,9 @@ use super::window::{IndexSet, SymbolMap, Window, collect_indices, get_index_rang
 
 /// The delay after which a hedge that exceeded a budget is tried again.
 const HEDGE_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// A shorter queue does not justify the traffic of a detour, however idle the other disks are.
+const MIN_DETOUR_DELAY: Duration = Duration::from_millis(80);
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum AttemptError {
@@ -245,6 +248,11 @@ impl<'a, H: Holders> Attempt<'a, H> {
                 (trigger, plan) = (Trigger::Overload, self.find_plan()?);
             }
         }
+        if trigger == Trigger::Start
+            && let Some(detour) = self.find_detour(&plan)
+        {
+            (trigger, plan) = (Trigger::Detour, detour);
+        }
         let sum_requests = (self.sums).plan_requests(&mut plan, &self.statuses, &self.fragments);
         let mut runs = self.list_new_runs(&plan);
         let run_count = runs.len();
@@ -277,7 +285,7 @@ impl<'a, H: Holders> Attempt<'a, H> {
             let event = self.sums.send_request(request);
             self.events.push(event.map(Event::Sum).boxed());
         }
-        if trigger == Trigger::Start {
+        if matches!(trigger, Trigger::Start | Trigger::Detour) {
             self.budget.record_direct_runs(plan.direct_slots.len());
         }
         for (slot, chunks) in runs {
@@ -311,21 +319,63 @@ impl<'a, H: Holders> Attempt<'a, H> {
 
     fn find_plan(&mut self) -> Result<ReadPlan, AttemptError> {
         if !self.can_read_directly() {
-            for (slot, status) in self.statuses.iter_mut().enumerate() {
-                if matches!(status, SlotStatus::Available | SlotStatus::Suspect) {
-                    *status = self.holders.assess_slot(slot);
-                }
-            }
+            self.assess_slots();
         }
         let symbols = Vec::from_iter(iter_indices(self.fragments.get_missing_symbols()));
         let (layout, matrix) = (self.holders.get_layout(), self.holders.get_matrix());
         let estimate_costs = || self.holders.estimate_costs();
         let plan = plan_read(layout, matrix, &self.statuses, &symbols, estimate_costs)
             .ok_or_else(|| self.build_rank_error())?;
+        self.update_min_input_count(&plan);
+        Ok(plan)
+    }
+
+    /// Returns a plan without the busiest disk of `plan`, if that pays and the budgets allow it.
+    fn find_detour(&mut self, plan: &ReadPlan) -> Option<ReadPlan> {
+        let holders = self.holders;
+        let delays =
+            (plan.direct_slots.iter()).map(|&(_, slot)| (slot, holders.get_standing_delay(slot)));
+        let busiest = delays
+            .max_by_key(|&(_, delay)| delay)
+            .filter(|&(_, delay)| delay >= MIN_DETOUR_DELAY && !holders.is_congested())?;
+        self.assess_slots();
+        let (layout, matrix) = (holders.get_layout(), holders.get_matrix());
+        let detour = plan_detour(
+            layout,
+            matrix,
+            &self.statuses,
+            plan,
+            busiest,
+            &holders.estimate_costs(),
+        )?;
+        let runs = self.list_new_runs(&detour);
+        let new_run_count = runs
+            .iter()
+            .filter(|(slot, _)| !plan.slots.contains(slot))
+            .count();
+        if !(self.budget.try_spend_hedges(new_run_count)
+            && self
+                .memory
+                .try_reserve(self.compute_extra_memory(&detour, &runs)))
+        {
+            return None;
+        }
+        self.update_min_input_count(&detour);
+        Some(detour)
+    }
+
+    fn assess_slots(&mut self) {
+        for (slot, status) in self.statuses.iter_mut().enumerate() {
+            if matches!(status, SlotStatus::Available | SlotStatus::Suspect) {
+                *status = self.holders.assess_slot(slot);
+            }
+        }
+    }
+
+    fn update_min_input_count(&mut self, plan: &ReadPlan) {
         for (_, inputs) in plan.decode_plan.iter().flat_map(|plan| plan.iter_inputs()) {
             self.min_input_count = self.min_input_count.min(inputs.count());
         }
-        Ok(plan)
     }
 
     fn build_rank_error(&self) -> AttemptError {
@@ -393,7 +443,8 @@ impl<'a, H: Holders> Attempt<'a, H> {
             _ if self.origin == ReadOrigin::Internal => FetchCause::Internal,
             Trigger::Failure => FetchCause::Retry,
             Trigger::Late | Trigger::Overload => FetchCause::Hedge,
-            Trigger::Start if plan.is_direct(slot) => FetchCause::Direct,
+            Trigger::Start | Trigger::Detour if plan.is_direct(slot) => FetchCause::Direct,
+            Trigger::Detour => FetchCause::Hedge,
             Trigger::Start if plan.is_global => FetchCause::GlobalRecovery,
             Trigger::Start => FetchCause::LocalRecovery,
         }

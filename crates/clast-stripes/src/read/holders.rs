@@ -43,6 +43,8 @@ pub(super) trait Holders: Combiners + Sync {
     fn estimate_costs(&self) -> Vec<Duration>;
     /// Returns whether hedges around `slot` are exempt from their budget.
     fn is_outage_confirmed(&self, slot: usize) -> bool;
+    /// Returns the lasting queue delay of the disk of `slot`.
+    fn get_standing_delay(&self, slot: usize) -> Duration;
     /// Returns whether the disk of `slot` should get no read of a new client request.
     fn is_backlogged(&self, slot: usize) -> bool;
     /// Returns whether requests queue throughout the cluster, so that a recovery would add to an overload.
@@ -66,6 +68,8 @@ pub(super) trait Holders: Combiners + Sync {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Trigger {
     Start,
+    /// The first plan, which goes around a busy disk.
+    Detour,
     Failure,
     Late,
     Overload,

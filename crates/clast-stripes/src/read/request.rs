@@ -209,6 +209,10 @@ impl Holders for RecordSource<'_> {
             && duration.is_none_or(|duration| duration >= OUTAGE_CONFIRMATION_DELAY)
     }
 
+    fn get_standing_delay(&self, slot: usize) -> Duration {
+        self.get_load(slot).standing_delay
+    }
+
     fn is_backlogged(&self, slot: usize) -> bool {
         let load = self.get_load(slot);
         load.queue_delay > MAX_QUEUE_DELAY && load.open_request_count >= MIN_OPEN_REQUEST_COUNT

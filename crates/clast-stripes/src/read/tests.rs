@@ -165,6 +165,29 @@ async fn overload_starts_no_recovery_in_a_congested_cluster() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn detour_relieves_only_a_disk_that_is_much_busier_than_the_others() {
+    for (delay, other_delay, expected_count) in [(200, 0, 7), (50, 0, 1), (200, 100, 1)] {
+        let get_fault = |slot| Fault::Busy(if slot == 0 { delay } else { other_delay });
+        let (volume, start) =
+            store_stripe(&Vec::from_iter((0..48).map(|slot| (slot, get_fault(slot)))));
+        assert!(volume.read_range(start..start + 1).await.is_ok());
+        assert_eq!(
+            volume.take_requests().len(),
+            expected_count,
+            "{delay} and {other_delay} ms"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn busy_disk_is_awaited_when_the_hedge_budget_is_spent() {
+    let (volume, start) = store_stripe(&[(0, Fault::Busy(200))]);
+    let results = join_all((0..150).map(|_| volume.read_range(start..start + 1))).await;
+    assert!(results.iter().all(Result::is_ok));
+    assert!((150 + 6 * (500 / 7)..150 + 6 * 80).contains(&volume.take_requests().len()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn overloaded_holder_is_bypassed_within_the_hedge_budget() {
     for fault in [Fault::Overloaded, Fault::Backlogged] {
         let (volume, start) = store_stripe(&[(0, fault)]);

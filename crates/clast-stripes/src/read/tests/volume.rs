@@ -28,6 +28,8 @@ pub enum Fault {
     HungDisk,
     Overloaded,
     Backlogged,
+    /// Its disk has a standing queue of this many milliseconds.
+    Busy(u64),
     /// The record at this offset has a wrong payload.
     Corrupt(u64),
     /// The record at this offset has a bad sector.
@@ -184,12 +186,21 @@ impl Holders for MockHolders<'_> {
     fn estimate_costs(&self) -> Vec<Duration> {
         let slots = 0..self.volume.layout.slot_count() as u64;
         slots
-            .map(|slot| Duration::from_millis(slot * 7 % 11))
+            .map(|slot| {
+                Duration::from_millis(slot * 7 % 11) + self.get_standing_delay(slot as usize)
+            })
             .collect()
     }
 
     fn is_outage_confirmed(&self, slot: usize) -> bool {
         self.get_fault(slot) == Some(Fault::Paused)
+    }
+
+    fn get_standing_delay(&self, slot: usize) -> Duration {
+        match self.get_fault(slot) {
+            Some(Fault::Busy(milliseconds)) => Duration::from_millis(milliseconds),
+            _ => Duration::ZERO,
+        }
     }
 
     fn is_backlogged(&self, slot: usize) -> bool {
