@@ -49,7 +49,9 @@ def test_recovery_with_an_outdated_bundle_stops(start_small_cluster):
 
 
 def test_gateway_with_an_outdated_bundle_stops_when_newer_volumes_return(start_small_cluster):
-    with start_small_cluster("--gateways=1", "--catalog-shards=1", node_count=9) as cluster:
+    # Three nodes of a grid can have the unit rows of a whole manifest copy.
+    options = ["--gateways=1", "--catalog-shards=1", "--layout=groups"]
+    with start_small_cluster(*options, node_count=9) as cluster:
         nodes = lose_rotation(cluster)
         recover_cluster(cluster, nodes[:3], "--accept-data-loss", "--accept-lost-withdrawals")
         cluster.run_dev_command("start", "gateway-0")

@@ -44,7 +44,8 @@ def wait_for_restriction_count(cluster, count: int) -> None:
 
 
 def test_withdrawal_of_an_absent_key_survives_the_next_recovery(start_small_cluster):
-    with start_small_cluster(*CLUSTER_OPTIONS, node_count=9) as cluster:
+    # Three nodes of a grid can have the unit rows of a whole manifest copy.
+    with start_small_cluster(*CLUSTER_OPTIONS, "--layout=groups", node_count=9) as cluster:
         client, nodes = cluster.create_client(), [f"node-{index}" for index in range(9)]
         client.create_bucket(Bucket="archive")
         for key in ["withdrawn", "later"]:

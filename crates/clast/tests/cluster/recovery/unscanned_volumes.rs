@@ -95,7 +95,8 @@ async fn files_of_unfinished_repairs_do_not_hide_a_loss() {
 
 /// Recovers all groups with three of nine holders, and returns the nodes, with those three first.
 async fn recover_with_unreconciled_volumes() -> (TestCluster, Vec<String>) {
-    let cluster = start_cluster(&["--nodes=9", "--catalog-shards=1"]).await;
+    // Three nodes of a grid can have the unit rows of a whole manifest copy.
+    let cluster = start_cluster(&["--nodes=9", "--catalog-shards=1", "--layout=groups"]).await;
     let nodes = list_running_nodes(&cluster);
     lose_metadata(&cluster, &["identity.toml", "history"]);
     let report = accept_data_loss(&cluster, &nodes[..3]).await;
