@@ -6,6 +6,8 @@ Each entry records one design decision: the problem, the options with their meas
 ## Coding
 
 - [GF(2^8) kernels and the encoder](kernels.md)
+- [The grid code](grid-code.md)
+- [A layout for each volume](grid-volumes.md)
 - [The exact certifier](certifier.md)
 - [Homomorphic tags and folded audits](tags.md)
 - [The geometry and encoding of stripes](stripe-geometry.md)
@@ -65,6 +67,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [The tail of the outage run](read-tail.md)
 - [Reading runs, and surviving overload](run-reads.md)
 - [Recoded reads](recoded-reads.md)
+- [Popular files saturate single disks](popular-files.md)
+- [CPU time against its limit](cpu-roofline.md)
 - [The disk cache](disk-cache.md)
 - [Overload and slow clients](overload.md)
 
@@ -129,6 +133,7 @@ Each entry records one design decision: the problem, the options with their meas
 
 - [The testbed](testbed.md)
 - [The baseline](baseline.md)
+- [The main job at full size](full-size.md)
 - [The real load on several machines](several-machines.md)
 - [The main job during a rolling restart and ten losses](main-job-under-faults.md)
 - [The time of every command](command-timings.md)

@@ -39,5 +39,5 @@ The first guess was that 1% of fresh rows would pass with 50 slots. The measured
 
 ## Choice
 
-50 slots: it keeps k and the chunk size, so both layouts can share a cluster, and it costs the least disk that does. None of the grid's speed was measured when this was chosen.
+50 slots: it keeps k and the chunk size, so both layouts can share a cluster, and it costs the least disk that does. None of the grid's speed was measured when this was chosen; [popular-files.md](popular-files.md) has the first runs.
 The model's Reed-Solomon is today's code without local recovery.
