@@ -49,6 +49,23 @@ No run had a wrong byte, a lost file or a failed upload. The slowest reads were 
 
 At a tenth, slowed 6 times beside other work, one run each: 1,100 reads/s pass with a p99 of 227 ms, and 1,200 fail with 295 ms. Without detours, 1,000 had passed with 247 ms on an overloaded machine.
 
+A further run at 9,000 reads/s, slowed 14 times, **failed with 8,042 refused reads**. A clean build of the project ran beside it, and all refusals fell in the five seconds in which the machine was at least 93% busy,
+two of them before the failure. One of those seconds had 52,000 retransmission timeouts, against under 400 before. That points to the machine, but the run was not repeated, and the testbed did not reject it: it checks the mean wait for a processor over the whole run.
+
+## Outages
+
+`main --tenth`, slowed 4 times on an idle machine. `d3296eb6` has the grid and the new cache, and no detours:
+
+| | `--lasting-outage --rate 1000`: `3f7d973d`, one run | `d3296eb6` | `--whole-site --rate 550`: `3f7d973d`, one run | `d3296eb6` |
+|---|---|---|---|---|
+| p99, ms; refused reads | Fails; 3,197 | 207, 199, 208; none | Fails; 1,377 | 167, 179, 175; none |
+| Disk ms per read | 65 | 43, 44, 44 | 91 | 59, 59, 58 |
+| Runs per read: direct, local, global | 3.35, 0.17, 2.08 | 2.25, 0.40, 0 | 3.06, 0, 5.57 | 2.07, 1.52, 0 |
+| MB between sites per read | 3.9 | 3.8 | 5.6 | 5.2 |
+| Slowest 1%, ms: disk queue; link | | 52 to 65; 223 to 251 | | 48; 141 to 163 |
+
+The old program was overloaded, so its costs per read are lower than at a rate that it carries. What the layout and the depth each gain alone has not been measured, nor have other kinds of reads on the grid.
+
 ## What stands in the way of 12,000
 
 - **Uneven disks.** At 10,000 reads/s the median disk is 71% busy and a tenth exceed 88%. At 12,000, by proportion, a quarter would be saturated, and detours have nowhere to go.
