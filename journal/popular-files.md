@@ -50,7 +50,8 @@ No run had a wrong byte, a lost file or a failed upload. The slowest reads were 
 At a tenth, slowed 6 times beside other work, one run each: 1,100 reads/s pass with a p99 of 227 ms, and 1,200 fail with 295 ms. Without detours, 1,000 had passed with 247 ms on an overloaded machine.
 
 A further run at 9,000 reads/s, slowed 14 times, **failed with 8,042 refused reads**. A clean build of the project ran beside it, and all refusals fell in the five seconds in which the machine was at least 93% busy,
-two of them before the failure. One of those seconds had 52,000 retransmission timeouts, against under 400 before. That points to the machine, but the run was not repeated, and the testbed did not reject it: it checks the mean wait for a processor over the whole run.
+two of them before the failure. One of those seconds had 52,000 retransmission timeouts, against under 400 before. The testbed did not reject the run, because it checks the mean wait for a processor over all of it.
+Repeated with the machine 40% busy, the same command **passed**: a median of 65 ms, a p99 of 195 ms, 268 ms in the worst second, no refusal, and the repair done after 17.1 s.
 
 ## Outages
 
