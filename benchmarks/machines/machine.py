@@ -153,6 +153,5 @@ class Machine(System):
             cpu_ticks=read_cpu_ticks(),
             disks={name: counters.get(name, {}) for name in self.plan.list_node_names(self.index)},
             cross_site_bytes=0,
-            time_dilation=1,
-            threads={},
+            processor_samples=[],
         )

@@ -29,6 +29,7 @@ from testbed.emulators import (
     start_process,
 )
 from testbed.host import SOURCE_DIRECTORY
+from testbed.machine import ProcessorSample
 
 NODE_PORT, S3_PORT, ADMIN_PORT = 7000, 9000, 9100
 SEEDS = ",".join(f"{WAN_NETWORK}.{number}:{NODE_PORT}" for number in SITE_NUMBERS[:3])
@@ -82,6 +83,7 @@ class Testbed(Clast):
         self.failed_nodes: set[str] = set()
         self.failure_lock = threading.Lock()
         self.disk_names: list[str] = []
+        self.processor_samples: list[ProcessorSample] = []
         self.clock = Clock(config.time_dilation, partial(configure_routes, config.links))
         self.link_emulator = start_network(stack, config.links)
         self.disks = Disks(stack, directory)

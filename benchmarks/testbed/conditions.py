@@ -13,6 +13,7 @@ from contextlib import contextmanager
 
 from testbed.cluster import NODE_PORT, Testbed, locate_server
 from testbed.emulators import SITE_NUMBERS
+from testbed.machine import monitor_processors
 
 # The durations of stalls are log-uniform between these.
 MIN_STALL_SECONDS, MAX_STALL_SECONDS = 0.05, 1.0
@@ -61,15 +62,22 @@ def slow_down_links(testbed: Testbed) -> None:
 
 @contextmanager
 def apply_conditions(testbed: Testbed) -> Iterator[None]:
-    """Slow the clocks and stall the nodes during the block. Links stay slow after it."""
-    stop = threading.Event()
+    """Slow the clocks, monitor the processors and stall the nodes during the block.
+
+    Links stay slow after it.
+    """
+    stop, dilation = threading.Event(), testbed.clock.factor
     with testbed.clock.dilate_time(), ThreadPoolExecutor() as executor:
         slow_down_links(testbed)
-        has_stalls = testbed.config.stall_fraction > 0
-        stalls = executor.submit(inject_stalls, testbed, stop) if has_stalls else None
+        tasks = []
+        if dilation > 1:
+            samples = testbed.processor_samples
+            tasks.append(executor.submit(monitor_processors, samples, dilation, stop))
+        if testbed.config.stall_fraction:
+            tasks.append(executor.submit(inject_stalls, testbed, stop))
         try:
             yield
         finally:
             stop.set()
-        if stalls:
-            stalls.result()
+        for task in tasks:
+            task.result()

@@ -10,7 +10,7 @@ from systems import sum_cpu_seconds
 
 from testbed.cluster import Testbed
 from testbed.emulators import Counters, read_cross_site_bytes
-from testbed.machine import ThreadTimes, compare_thread_times, read_thread_times
+from testbed.machine import ProcessorSample, find_worst_figures
 
 Figures = dict[str, Any]
 
@@ -25,8 +25,7 @@ class Sample:
     cpu_ticks: Counters
     disks: dict[str, Counters]
     cross_site_bytes: int
-    time_dilation: float
-    threads: dict[str, ThreadTimes]
+    processor_samples: list[ProcessorSample]
 
 
 def read_cpu_ticks() -> Counters:
@@ -52,8 +51,7 @@ def take_sample(testbed: Testbed) -> Sample:
         cpu_ticks=read_cpu_ticks(),
         disks={name: counters.get(name, {}) for name in testbed.disk_names},
         cross_site_bytes=read_cross_site_bytes(),
-        time_dilation=testbed.clock.factor,
-        threads=read_thread_times() if testbed.clock.factor > 1 else {},
+        processor_samples=testbed.processor_samples.copy(),
     )
 
 
@@ -98,5 +96,5 @@ def compute_costs(start: Sample, end: Sample, unit: str, unit_count: float) -> F
             f"{name}_emulator_cores": (value - start.emulator_cpu_seconds[name]) / seconds
             for name, value in end.emulator_cpu_seconds.items()
         },
-        **compare_thread_times(start.threads, end.threads, seconds, end.time_dilation),
+        **find_worst_figures(end.processor_samples, start.time, end.time),
     }

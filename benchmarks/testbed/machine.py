@@ -1,6 +1,8 @@
 """Whether the machine or the load generator limited a measurement, and the memory that it took."""
 
 import os
+import threading
+import time
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
@@ -21,6 +23,14 @@ class ThreadTimes(NamedTuple):
     timeslice_count: int = 0
 
 
+class ProcessorSample(NamedTuple):
+    """The figures of about one second that ended at `time`. Times are on the slowed clock."""
+
+    time: float
+    processor_wait_ms: float
+    max_thread_utilization: float
+
+
 def read_thread_times() -> dict[str, ThreadTimes]:
     """Return the times of each thread in this PID namespace."""
     threads = {}
@@ -28,26 +38,48 @@ def read_thread_times() -> dict[str, ThreadTimes]:
         with suppress(OSError):
             for thread in (process / "task").iterdir():
                 with suppress(OSError):
-                    fields = (thread / "schedstat").read_text().split()
+                    fields = (thread / "schedstat").read_bytes().split()
                     threads[thread.name] = ThreadTimes(*map(int, fields))
     return threads
 
 
 def compare_thread_times(
     start: dict[str, ThreadTimes], end: dict[str, ThreadTimes], seconds: float, dilation: float
-) -> dict[str, float]:
-    """`seconds` and the resulting wait are on the slowed clock."""
+) -> tuple[float, float]:
+    """Return the mean wait per timeslice in ms, and the highest utilization of a thread.
+
+    A thread counts as utilized while it waits for a processor, because it cannot take more work.
+    """
     increases = [
         [new - old for new, old in zip(times, start.get(thread, ThreadTimes()), strict=True)]
         for thread, times in end.items()
     ]
-    if not increases:
-        return {}
-    running, waiting, timeslice_counts = zip(*increases, strict=True)
-    return {
-        "processor_wait_ms": sum(waiting) / 1e6 / dilation / max(1, sum(timeslice_counts)),
-        "max_thread_utilization": max(running) / 1e9 / dilation / seconds,
-    }
+    _, waiting, timeslice_counts = zip(*increases, strict=True)
+    runnable_seconds = max(running + waiting for running, waiting, _ in increases) / 1e9 / dilation
+    # The kernel adds a wait when it ends, so it may have begun before `start`.
+    utilization = min(1, runnable_seconds / seconds)
+    return sum(waiting) / 1e6 / dilation / max(1, sum(timeslice_counts)), utilization
+
+
+def monitor_processors(
+    samples: list[ProcessorSample], dilation: float, stop: threading.Event
+) -> None:
+    """Append to `samples` once a second until `stop` is set."""
+    start_time, start = time.monotonic(), read_thread_times()
+    while not stop.wait(start_time + 1 - time.monotonic()):
+        end_time, end = time.monotonic(), read_thread_times()
+        figures = compare_thread_times(start, end, end_time - start_time, dilation)
+        samples.append(ProcessorSample(end_time, *figures))
+        start_time, start = end_time, end
+
+
+def find_worst_figures(
+    samples: list[ProcessorSample], start_time: float, end_time: float
+) -> dict[str, float]:
+    """Return the highest value of each figure among the samples that ended in that period."""
+    selected = [sample for sample in samples if start_time < sample.time <= end_time]
+    names = ProcessorSample._fields[1:] if selected else ()
+    return {name: max(getattr(sample, name) for sample in selected) for name in names}
 
 
 def measure_footprint(directory: Path) -> dict[str, float]:
@@ -81,12 +113,12 @@ def list_invalidating_limits(figures: dict[str, Any]) -> list[str]:
         (
             "processor_wait_ms",
             MAX_PROCESSOR_WAIT_MS,
-            f"threads wait at most {MAX_PROCESSOR_WAIT_MS} ms for a processor",
+            f"in each second, threads wait at most {MAX_PROCESSOR_WAIT_MS} ms for a processor",
         ),
         (
             "max_thread_utilization",
             MAX_THREAD_UTILIZATION,
-            f"no thread is over {MAX_THREAD_UTILIZATION:.0%} busy",
+            f"no thread is runnable for over {MAX_THREAD_UTILIZATION:.0%} of a second",
         ),
     ]
     return [

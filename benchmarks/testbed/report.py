@@ -58,8 +58,8 @@ ROWS = {
     "steal_fraction": ("  steal time", ".1%"),
     "disk_emulator_cores": ("  cores of the disk emulator", ".2f"),
     "link_emulator_cores": ("  cores of the link emulator", ".2f"),
-    "processor_wait_ms": ("  wait for a processor per timeslice, ms", ".3f"),
-    "max_thread_utilization": ("  utilization of the busiest thread", ".0%"),
+    "processor_wait_ms": ("  worst second: wait per timeslice, ms", ".3f"),
+    "max_thread_utilization": ("  worst second: busiest thread, runnable", ".0%"),
     "process_memory_gb": ("Private memory of all processes, GB", ".1f"),
     "node_memory_gb": ("  of the nodes", ".1f"),
     "gateway_memory_gb": ("  of the gateways", ".1f"),
@@ -89,6 +89,7 @@ SUMMARY_NAMES = {
     "mean_disk_utilization": "disks",
     "machine_cpu_utilization": "cpu",
     "steal_fraction": "steal",
+    "processor_wait_ms": "cpu_wait_ms",
 }
 # The heading and format of each column of a timeline. The gateways' counters follow them.
 TIMELINE_COLUMNS = {
@@ -102,6 +103,8 @@ TIMELINE_COLUMNS = {
     "mean_disk_utilization": ("disks", ".0%"),
     "machine_cpu_utilization": ("cpu", ".0%"),
     "steal_fraction": ("steal", ".1%"),
+    "processor_wait_ms": ("wait", ".3f"),
+    "max_thread_utilization": ("thread", ".0%"),
     "page_faults": ("faults", ".0f"),
     "retransmitted_segments": ("retransmits", ".0f"),
     "retransmission_timeouts": ("rtos", ".0f"),

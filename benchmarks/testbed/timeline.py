@@ -12,6 +12,7 @@ from pathlib import Path
 from testbed.cluster import Testbed
 from testbed.costs import Figures, read_cpu_ticks, summarize_utilizations
 from testbed.emulators import Counters
+from testbed.machine import find_worst_figures
 from testbed.metrics import Metrics, scrape_gateways, sum_increases
 
 # The phases of fetches have too many series for a column each.
@@ -56,7 +57,11 @@ def record_timeline(testbed: Testbed, stop: threading.Event) -> list[Figures]:
     return [
         compute_machine_figures(start, end, testbed.disk_names)
         | {"read_counters": select_counters(sum_increases(first.result(), second.result()))}
-        for (start, first), (end, second) in pairwise(samples)
+        | find_worst_figures(testbed.processor_samples, period_start, period_start + 1)
+        # A processor sample belongs to the second that contains its middle.
+        for period_start, ((start, first), (end, second)) in zip(
+            count(start_time + 0.5), pairwise(samples), strict=False
+        )
     ]
 
 
