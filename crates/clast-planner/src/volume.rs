@@ -54,6 +54,11 @@ impl Slot {
     pub fn is_available(&self, topology: &Topology) -> bool {
         self.state == SlotState::Active && topology.is_file_readable(self.node, self.generation)
     }
+
+    /// Returns whether an operator has asked for the slot's file to be moved away.
+    pub fn is_draining(&self, topology: &Topology) -> bool {
+        (topology.get_node(self.node)).is_some_and(|node| node.is_draining())
+    }
 }
 
 /// A staged replacement for a slot. It is neither served nor counted before its commit (I5).

@@ -309,7 +309,7 @@ pub(super) fn is_plan_obsolete(
         |topology: &Topology, node| topology.get_node(node).is_some_and(Node::is_writable);
     let can_stay = |topology, volume: &Volume, slot: SlotIndex| {
         let slot = &volume.slots[slot.as_usize()];
-        slot.is_intact() && slot.is_available(topology) && is_writable(topology, slot.node)
+        slot.is_intact() && slot.is_available(topology) && !slot.is_draining(topology)
     };
     current.epoch > planned.epoch
         || current.transfers.iter().any(|transfer| {

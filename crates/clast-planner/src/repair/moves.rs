@@ -141,7 +141,8 @@ impl<'a> MovePlanner<'a> {
             self.assign_home_sites(volume)[volume.get_layout(self.profile).group_of(index)]
                 == Some(target.site)
         };
-        source.is_draining() || (self.rebalancing != Rebalancing::Disabled && is_improvement)
+        volume.slots[index].is_draining(self.topology)
+            || (self.rebalancing != Rebalancing::Disabled && is_improvement)
     }
 
     fn plan_drain(&self, volume: &Volume, rng: &mut impl Rng) -> Vec<Newcomer> {
@@ -301,11 +302,11 @@ impl<'a> MovePlanner<'a> {
     }
 }
 
-/// Returns the slots of `volume` whose holders are draining or being removed.
+/// Returns the slots of `volume` that [are draining](crate::Slot::is_draining).
 pub fn list_draining_slots(topology: &Topology, volume: &Volume) -> Vec<SlotIndex> {
     volume
         .iter_slots()
-        .filter(|(_, slot)| topology.get_node(slot.node).is_some_and(Node::is_draining))
+        .filter(|(_, slot)| slot.is_draining(topology))
         .map(|(index, _)| index)
         .collect()
 }

@@ -194,8 +194,8 @@ fn list_preferred_holders(
             .find(|transfer| can_resume && transfer.slot == index);
         let newcomer = transfer.map(|transfer| transfer.node);
         let has_bad_file = !slot.is_intact() || !slot.is_available(topology);
-        let holder_of_bad_file = has_bad_file.then_some(slot.node);
-        newcomer.or(holder_of_bad_file).filter(&is_eligible)
+        let current_holder = (has_bad_file || slot.is_draining(topology)).then_some(slot.node);
+        newcomer.or(current_holder).filter(&is_eligible)
     });
     holders.collect()
 }
