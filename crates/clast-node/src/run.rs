@@ -339,6 +339,7 @@ async fn join_cluster(
                 check_data_ownership(host, metadata).await?;
             }
             (node.store).apply_disk_records(&metadata.list_own_disks().await?);
+            node.store.reload_drains(metadata).await?;
             node.store.publish_directories();
             let usage = node.store.get_space_usage();
             let registration = NodeRegistration {

@@ -11,14 +11,15 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use clast_codec::Profile;
 use clast_common::task::run_blocking;
+use clast_metadata::MetadataClient;
 use clast_planner::{SlotFileId, Timestamp};
 use clast_protocol::record::get_record_length;
 use clast_protocol::{
     Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, Combine, CountHoleBytes,
     DISK_PROBE_TIMEOUT, Deallocate, DeleteSlot, Deliver, EndTrace, FindSlotHeaders, FinishTransfer,
-    GetElapsedTime, GetMetrics, IoClass, IoReport, ListSlotHeaders, ListSlots, MAX_READ_LENGTH,
-    NodeMetrics, NodeReport, NodeTimes, OpenSlot, Probe, ProbeDisks, Read, ReadSource, Recode,
-    RepairTraffic, RunChain, SlotError, SurveySlot,
+    GetElapsedTime, GetMetrics, IoClass, IoReport, ListDiskContent, ListSlotHeaders, ListSlots,
+    MAX_READ_LENGTH, NodeMetrics, NodeReport, NodeTimes, OpenSlot, Probe, ProbeDisks, Read,
+    ReadSource, Recode, ReloadDiskDrains, RepairTraffic, RunChain, SlotError, SurveySlot,
 };
 use clast_raft::RaftClient;
 use clast_rpc::{Bundle, Client, FormatVersion, Identity, Method, Payload, Router};
@@ -181,6 +182,16 @@ impl StorageNode {
         self.register_method(router, async |node, _, request: GetElapsedTime, _| {
             add_empty_payload(node.get_elapsed_time(request))
         });
+        self.register_method(router, async |node, _, ListDiskContent { disk }, _| {
+            add_empty_payload(node.get_store().map(|store| store.list_disk_content(disk)))
+        });
+        self.register_method(router, async |node, _, _: ReloadDiskDrains, _| {
+            let raft = node.raft.read().clone();
+            let metadata =
+                MetadataClient::new(raft.ok_or_else(|| SlotError::NotReady.to_string())?);
+            let result = node.store.reload_drains(&metadata).await;
+            add_empty_payload(result.map_err(|error| error.to_string()))
+        });
         self.register_chain_methods(router);
         self.register_trace_methods(router);
     }
@@ -276,6 +287,7 @@ impl StorageNode {
             lost_slots: self.store.list_lost_slots(),
             down_slots: self.store.list_down_slots(),
             directories: self.store.list_directory_reports(),
+            draining_disks: self.store.list_draining_disks(),
             repair_traffic: *self.repair_traffic.lock(),
         }
     }

@@ -1,6 +1,6 @@
 //! What the node table records about the disks of a node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,15 @@ pub struct DiskIdentity {
     pub mount_point: String,
 }
 
+/// The block device with the file system of a data directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockDevice {
+    /// The path of the device when the directory was last opened, such as `/dev/sdc1`.
+    pub path: String,
+    /// The serial number of the drive, if the device is on exactly one that has a number.
+    pub serial_number: Option<String>,
+}
+
 /// One data directory, as its node describes it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Disk {
@@ -68,9 +77,17 @@ pub struct Disk {
     pub error_count: u64,
     /// Whether the disk has ever failed, even if it works now.
     pub has_failed: bool,
+    /// The device of that disk, unless its file system has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub device: Option<BlockDevice>,
 }
 
 impl Disk {
+    /// Returns the ID of the last disk that was in use in the directory.
+    pub fn get_id(&self) -> Option<DiskId> {
+        self.identity.as_ref().map(|identity| identity.id)
+    }
+
     /// Returns whether an operator should examine or replace the disk.
     pub fn is_faulty(&self) -> bool {
         self.state != DiskState::Healthy || self.has_failed
@@ -79,10 +96,36 @@ impl Disk {
     /// Returns whether no text exceeds [`MAX_DISK_TEXT_LENGTH`].
     pub fn has_valid_lengths(&self) -> bool {
         let mount_point = self.identity.iter().map(|identity| &identity.mount_point);
+        let device_texts = (self.device.iter())
+            .flat_map(|device| device.serial_number.iter().chain([&device.path]));
         mount_point
+            .chain(device_texts)
             .chain([&self.directory, &self.cause])
             .all(|text| text.len() <= MAX_DISK_TEXT_LENGTH)
     }
+}
+
+/// What a node has last reported about one of its disks that an operator drains.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskDrainState {
+    /// The node does not know of the drain, and may still create files on the disk.
+    #[default]
+    Requested,
+    /// The node creates no file on the disk.
+    Confirmed,
+    /// The disk also has no slot file left.
+    Empty,
+}
+
+/// The drain of one disk. The volume table does not say which disk has a slot, so its node does.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskDrain {
+    /// How far the node has got.
+    pub state: DiskDrainState,
+    /// The files to move away. Those that have left stay listed, so that a move needs no commit here.
+    pub files: BTreeSet<Generation>,
+    /// Whether the directory has the node's Raft store, so that the node should not vote.
+    pub has_metadata_store: bool,
 }
 
 /// The disks of one node.
@@ -93,21 +136,35 @@ pub struct NodeDisks {
     /// The files on stalled or missing disks, and since when each is down. An entry lasts until
     /// its disk returns or its slot is repaired.
     pub down_slots: BTreeMap<Generation, Timestamp>,
+    /// The disks that are being emptied, or have been. A drain lasts until it is undone, or its disk
+    /// leaves `entries`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub drains: BTreeMap<DiskId, DiskDrain>,
 }
 
 impl NodeDisks {
     /// Returns the data directory that is on the disk `id`.
     pub fn find_disk(&self, id: DiskId) -> Option<&Disk> {
-        let has_id = |disk: &&Disk| {
-            disk.identity
-                .as_ref()
-                .is_some_and(|identity| identity.id == id)
-        };
-        self.entries.iter().find(has_id)
+        self.entries.iter().find(|disk| disk.get_id() == Some(id))
+    }
+
+    /// Returns whether the file of `generation` is on a draining disk.
+    pub fn is_file_draining(&self, generation: Generation) -> bool {
+        (self.drains.values()).any(|drain| drain.files.contains(&generation))
+    }
+
+    /// Returns whether the node's Raft store is on a draining disk.
+    pub fn is_metadata_draining(&self) -> bool {
+        self.drains.values().any(|drain| drain.has_metadata_store)
+    }
+
+    /// Returns whether a draining disk may still have files.
+    pub fn has_unfinished_drain(&self) -> bool {
+        (self.drains.values()).any(|drain| drain.state != DiskDrainState::Empty)
     }
 
     /// Returns whether nothing is recorded.
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty() && self.down_slots.is_empty()
+        self.entries.is_empty() && self.down_slots.is_empty() && self.drains.is_empty()
     }
 }

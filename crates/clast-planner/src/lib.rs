@@ -26,7 +26,10 @@ mod volume_class;
 
 pub use volume::{Finalization, RetainedFile, SalvagedFile, Slot, SlotState, Transfer, Volume};
 
-pub use disks::{Disk, DiskIdentity, DiskState, MAX_DISK_COUNT, MAX_DISK_TEXT_LENGTH, NodeDisks};
+pub use disks::{
+    BlockDevice, Disk, DiskDrain, DiskDrainState, DiskIdentity, DiskState, MAX_DISK_COUNT,
+    MAX_DISK_TEXT_LENGTH, NodeDisks,
+};
 pub use ids::{
     ChunkAddress, DiskId, GatewayId, GatewaySession, Generation, NodeId, SiteId, SlotFileId,
     SlotIndex, VolumeEpoch, VolumeId, WriteEpoch,

@@ -75,6 +75,9 @@ pub struct Node {
     /// Until this time, slots that are down with the node or a disk are not due for repair.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub maintenance_end: Option<Timestamp>,
+    /// The number of slots that the node held or was receiving when its current drain began.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub initial_drain_slot_count: Option<usize>,
     /// Compare-and-swap token; increases with every change to this entry.
     pub revision: u64,
 }
@@ -95,6 +98,7 @@ impl Node {
             free_bytes: 0,
             disks: NodeDisks::default(),
             maintenance_end: None,
+            initial_drain_slot_count: None,
             revision: 0,
         }
     }

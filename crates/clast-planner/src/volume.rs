@@ -55,9 +55,10 @@ impl Slot {
         self.state == SlotState::Active && topology.is_file_readable(self.node, self.generation)
     }
 
-    /// Returns whether an operator has asked for the slot's file to be moved away.
+    /// Returns whether an operator has asked to empty the slot's node or disk.
     pub fn is_draining(&self, topology: &Topology) -> bool {
-        (topology.get_node(self.node)).is_some_and(|node| node.is_draining())
+        (topology.get_node(self.node))
+            .is_some_and(|node| node.is_draining() || node.disks.is_file_draining(self.generation))
     }
 }
 

@@ -1,8 +1,8 @@
-//! The state of a node's data directories, and the replacement of their disks.
+//! The state of a node's data directories, and the replacement and drain of their disks.
 
 use std::time::Duration;
 
-use clast_planner::Disk;
+use clast_planner::{Disk, DiskId, SlotFileId};
 use serde::{Deserialize, Serialize};
 
 /// One data directory in a [`super::NodeReport`]. Its measurements are zero while it is not in use.
@@ -28,3 +28,27 @@ pub struct ReplaceDisk {
 }
 define_method!(ReplaceDisk => Result<(), String>,
     id: 395, lane: Control, caller: Gateway, cancellable: false);
+
+/// What a node stores on one disk that is in use.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskContent {
+    /// Every slot file, whether or not the volume table still lists it.
+    pub files: Vec<SlotFileId>,
+    /// Whether the Raft store is in the data directory.
+    pub has_metadata_store: bool,
+}
+
+/// Lists what is on `disk`, or returns `None` if that is not in use.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListDiskContent {
+    pub disk: DiskId,
+}
+define_method!(ListDiskContent => Result<Option<DiskContent>, super::SlotError>,
+    id: 420, lane: Control, caller: Gateway, cancellable: false);
+
+/// Makes the node read from the `cluster` group which of its disks are draining. The request does not
+/// name them, so a late one cannot undo a newer drain. The error is a sentence.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReloadDiskDrains;
+define_method!(ReloadDiskDrains => Result<(), String>,
+    id: 421, lane: Control, caller: Gateway, cancellable: true);

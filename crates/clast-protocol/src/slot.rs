@@ -1,10 +1,11 @@
 //! Methods that involve one node: probe, append, read, audit, list, deallocate and delete.
 
+use std::collections::BTreeMap;
 use std::ops::{AddAssign, Range};
 use std::time::Duration;
 
 use clast_codec::{AuditSeed, LayoutKind};
-use clast_planner::{RangeSet, SlotFileId, WriteEpoch};
+use clast_planner::{DiskId, RangeSet, SlotFileId, WriteEpoch};
 use clast_rpc::BootstrapId;
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +85,9 @@ pub struct NodeReport {
     /// Empty until the node has read the cluster's records of its disks.
     #[serde(default)]
     pub directories: Vec<super::DirectoryReport>,
+    /// The disks that get no new file, each with its content if it is in use. Valid once there are `directories`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub draining_disks: BTreeMap<DiskId, Option<super::DiskContent>>,
     /// Sent since this boot, in failed chains too.
     pub repair_traffic: RepairTraffic,
 }

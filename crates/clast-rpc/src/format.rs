@@ -73,13 +73,15 @@ impl FormatVersion {
     pub const NAMED_DISKS: Self = Self(22);
     /// Volumes with the grid layout, and the setting `layout`.
     pub const GRID_LAYOUT: Self = Self(23);
+    /// The drain of single disks, their block devices, and the records of drains and removals.
+    pub const DISK_DRAINS: Self = Self(25);
 
     /// The oldest version in which a cluster runs. A peer that does not support it is refused, so a
     /// gateway activates it without asking. Earlier versions remain only in stored data and logs.
     pub const OLDEST_RUNNING: Self = Self::V18;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::GRID_LAYOUT;
+    pub const LATEST: Self = Self::DISK_DRAINS;
 }
 
 impl fmt::Display for FormatVersion {

@@ -12,8 +12,12 @@ use crate::s3::error::{MapS3Error, ToErrorCode};
 impl ToErrorCode for MembershipError {
     fn to_error_code(&self) -> S3ErrorCode {
         match self {
-            Self::NoSuchNode(_) => S3ErrorCode::NoSuchResource,
-            Self::GatewayRunning(_)
+            Self::NoSuchNode(_) | Self::NoSuchDisk { .. } => S3ErrorCode::NoSuchResource,
+            Self::NoDiskSelected => S3ErrorCode::InvalidArgument,
+            Self::DiskNotInUse(_)
+            | Self::LastDisk(_)
+            | Self::NodeSilent { .. }
+            | Self::GatewayRunning(_)
             | Self::Evacuation(_)
             | Self::FragmentsNeeded(..)
             | Self::Placement(_) => S3ErrorCode::InvalidRequest,
@@ -54,6 +58,15 @@ pub(super) async fn change_membership(
         .gateway
         .membership()
         .change_membership(request.parse_command()?, membership);
+    encode_report(&result.await.map_s3_error()?)
+}
+
+pub(super) async fn set_disk_drains(
+    request: &AdminRequest<'_>,
+    is_draining: bool,
+) -> S3Result<HttpResponse> {
+    let commands = request.gateway.membership();
+    let result = commands.set_disk_drains(request.parse_command()?, is_draining);
     encode_report(&result.await.map_s3_error()?)
 }
 

@@ -98,6 +98,8 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
         ("POST", ["nodes", "maintenance"]) => membership::set_maintenance(request).await,
         ("POST", ["nodes", "remove"]) => change_membership(request, Membership::Removing).await,
         ("GET", ["disks"]) => disks::list_disks(request).await,
+        ("POST", ["disks", "activate"]) => membership::set_disk_drains(request, false).await,
+        ("POST", ["disks", "drain"]) => membership::set_disk_drains(request, true).await,
         ("POST", ["disks", "replace"]) => disks::replace_disk(request).await,
         ("POST", ["ok-to-stop"]) => status::check_stop(request).await,
         ("POST", ["settings"]) => membership::update_settings(request).await,

@@ -1,4 +1,4 @@
-// The sections on disks, volumes, repair, integrity, metadata and gateways.
+// The sections on disks, drains, joins, volumes, repair, integrity, metadata and gateways.
 
 import { createElement, getElement, markFault, setChildren, setEntries } from "./dom.js";
 import { formatBytes, formatCount, formatDate, formatDuration, formatUsage, joinFacts } from "./format.js";
@@ -10,6 +10,9 @@ export function describeDisk(disk) {
     `${formatCount(disk.error_count)} errors`,
     disk.service_seconds !== null && `${formatDuration(disk.service_seconds)} per operation`,
     disk.capacity_bytes && formatUsage(disk.capacity_bytes - disk.free_bytes, disk.capacity_bytes),
+    disk.is_draining && "draining",
+    disk.device,
+    disk.serial_number && `serial number ${disk.serial_number}`,
     disk.cause,
   );
 }
@@ -19,13 +22,25 @@ function renderDisks({ faulty_disks }) {
   setEntries("disks", faulty_disks.map((disk) => [`${disk.node}:${disk.directory}`, describeDisk(disk)]));
 }
 
-function renderDrains({ drains }) {
-  const describeDrain = ({ node, summary, is_safe_to_stop }) => [
-    node,
-    createElement("span", { class: is_safe_to_stop ? "finished" : "" }, summary),
+function createMoveEntry({ node, directory, summary, percent_done }, isFinished) {
+  const name = directory ? `${node}:${directory}` : node;
+  const hasBar = !isFinished && Number.isInteger(percent_done);
+  return [
+    name,
+    hasBar ? createElement("progress", { max: 100, value: percent_done, "aria-label": `Progress of ${name}` }) : "",
+    createElement("span", { class: isFinished ? "finished" : "" }, summary),
   ];
-  getElement("drain-section").hidden = drains.length === 0;
-  setEntries("drains", drains.map(describeDrain));
+}
+
+function renderMoves({ drains, disk_drains, removals, joins }) {
+  const drainEntries = [
+    ...[...drains, ...disk_drains].map((drain) => createMoveEntry(drain, drain.is_safe_to_stop)),
+    ...removals.map((removal) => createMoveEntry(removal, true)),
+  ];
+  getElement("drain-section").hidden = drainEntries.length === 0;
+  setEntries("drains", drainEntries);
+  getElement("join-section").hidden = joins.length === 0;
+  setEntries("joins", joins.map((join) => createMoveEntry(join, false)));
 }
 
 function renderMargins({ durability, profile }) {
@@ -120,7 +135,7 @@ function renderServices({ raft_groups, gateways, is_current }) {
 }
 
 export function renderPanels(status) {
-  for (const render of [renderDisks, renderDrains, renderMargins, renderRepair, renderIntegrity, renderServices]) {
+  for (const render of [renderDisks, renderMoves, renderMargins, renderRepair, renderIntegrity, renderServices]) {
     render(status);
   }
 }

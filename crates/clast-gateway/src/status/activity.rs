@@ -15,6 +15,8 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::Instant;
 
+use super::move_rates::MoveRates;
+
 /// An estimate rests on at most this many samples, which cover a dozen checkpoints of each transfer.
 const MAX_ESTIMATE_SAMPLE_COUNT: usize = 24;
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
@@ -37,9 +39,12 @@ pub struct ActivitySample {
     active_transfer_count: usize,
 }
 
-/// The latest samples, oldest first.
 #[derive(Clone, Default)]
-pub(crate) struct ActivityLog(Arc<Mutex<VecDeque<ActivitySample>>>);
+pub(crate) struct ActivityLog {
+    /// Oldest first.
+    samples: Arc<Mutex<VecDeque<ActivitySample>>>,
+    move_rates: Arc<Mutex<MoveRates>>,
+}
 
 impl ActivityLog {
     /// Creates a log and spawns the task that fills it.
@@ -50,7 +55,11 @@ impl ActivityLog {
     }
 
     pub fn list_samples(&self) -> Vec<ActivitySample> {
-        self.0.lock().iter().copied().collect()
+        self.samples.lock().iter().copied().collect()
+    }
+
+    pub(super) fn get_move_rates(&self) -> MoveRates {
+        self.move_rates.lock().clone()
     }
 
     async fn record_samples(self, cluster: Arc<ClusterHandle>, reader: Reader) {
@@ -66,10 +75,12 @@ impl ActivityLog {
                 repair.cross_site_bytes,
             ]
         };
-        let mut totals = read_totals();
+        let (mut totals, mut view) = (read_totals(), cluster.get_view());
         loop {
             let start_time = Instant::now();
             tokio::time::sleep(SAMPLE_INTERVAL).await;
+            let previous_view = std::mem::replace(&mut view, cluster.get_view());
+            (self.move_rates.lock()).record_changes(&previous_view, &view, start_time.elapsed());
             let seconds = start_time.elapsed().as_secs_f64();
             let previous = std::mem::replace(&mut totals, read_totals());
             let [
@@ -82,9 +93,8 @@ impl ActivityLog {
                 totals[index].saturating_sub(previous[index]) as f64 / seconds
             });
             let [latency_p50_seconds, latency_p99_seconds] = metrics.take_latencies([0.5, 0.99]);
-            let active_transfer_count =
-                count_active_transfers(cluster.profile, &cluster.get_view());
-            let mut samples = self.0.lock();
+            let active_transfer_count = count_active_transfers(cluster.profile, &view);
+            let mut samples = self.samples.lock();
             if samples.len() == MAX_SAMPLE_COUNT {
                 samples.pop_front();
             }

@@ -18,7 +18,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node reads the header of every slot file that the directory has.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(50);
 
-/// The state of one data directory. `directory`, `mount_point` and `cause` come from its node.
+/// The state of one data directory. Its texts, except `node` and `site`, come from its node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiskReport {
     /// The name of the node.
@@ -31,6 +31,15 @@ pub struct DiskReport {
     pub id: Option<String>,
     /// Where the file system of that disk was mounted.
     pub mount_point: Option<String>,
+    /// The block device of that file system, such as `/dev/sdc1`.
+    #[serde(default)]
+    pub device: Option<String>,
+    /// The serial number of the drive below that device.
+    #[serde(default)]
+    pub serial_number: Option<String>,
+    /// Whether an operator has drained the disk. The status report has the progress.
+    #[serde(default)]
+    pub is_draining: bool,
     /// The condition of the disk.
     pub state: DiskState,
     /// Why the directory is not in use, or an empty string.
@@ -184,6 +193,9 @@ fn describe_disk(topology: &Topology, node: &Node, disk: &Disk) -> DiskReport {
         directory: disk.directory.clone(),
         id: identity.map(|identity| format!("{:016x}", identity.id.0)),
         mount_point: identity.map(|identity| identity.mount_point.clone()),
+        device: disk.device.as_ref().map(|device| device.path.clone()),
+        serial_number: (disk.device.as_ref()).and_then(|device| device.serial_number.clone()),
+        is_draining: identity.is_some_and(|identity| node.disks.drains.contains_key(&identity.id)),
         state: disk.state,
         cause: disk.cause.clone(),
         has_failed: disk.has_failed,

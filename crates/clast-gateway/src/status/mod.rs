@@ -6,7 +6,10 @@ mod disks;
 mod drains;
 mod durability;
 mod groups;
+mod joins;
 mod metrics;
+mod move_rates;
+mod moves;
 mod nodes;
 mod notices;
 mod progress;
@@ -34,7 +37,7 @@ use clast_metadata::{ClusterView, GatewayRecord, Manifest, MetadataError};
 use clast_objects::Objects;
 use clast_planner::capacity::accepts_data;
 use clast_planner::repair::{RepairDelays, RepairSchedule, list_needed_files};
-use clast_planner::{Membership, Node, NodeId, SiteId, Topology, Volume, VolumeId};
+use clast_planner::{Membership, Node, NodeId, SiteId, Timestamp, Topology, Volume, VolumeId};
 use clast_recovery::WaitReasons;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::history::HistoryGuard;
@@ -61,7 +64,8 @@ pub use self::stop_check::{
     StopFinding, StopFindingKind, StopReport, StopRequest, UnknownNameError,
 };
 pub use self::summary::{
-    DrainReport, Loss, RepairProgress, RepairState, Safety, SiteReport, Verdict,
+    DrainReport, JoinReport, Loss, MoveProgress, RemovalReport, RepairProgress, RepairState,
+    Safety, SiteReport, Verdict,
 };
 pub use self::traffic::TrafficReport;
 pub(crate) use self::traffic::{TrafficLog, TrafficSampler};
@@ -98,8 +102,10 @@ impl StatusReporter {
             (refreshed, disks::list_faulty_disks(cluster).await)
         };
         let backfill = tokio::time::timeout(REFRESH_TIMEOUT, self.objects.describe_backfill());
-        let ((refreshed, faulty_disks), groups, backfill) =
-            tokio::join!(refresh, check_groups(cluster), backfill);
+        let removals = tokio::time::timeout(REFRESH_TIMEOUT, cluster.metadata.list_removals());
+        let ((refreshed, faulty_disks), groups, backfill, removals) =
+            tokio::join!(refresh, check_groups(cluster), backfill, removals);
+        let removals = removals.ok().and_then(Result::ok).unwrap_or_default();
         let is_current = matches!(refreshed, Ok(Ok(_)));
         let (reporter, activity) = (self.clone(), self.list_activity());
 
@@ -114,6 +120,7 @@ impl StatusReporter {
             traffic,
             space: Some(reporter.accounting.space.describe_space()),
             backfill: backfill.ok().flatten(),
+            removals: drains::describe_removals(removals, Timestamp::now()),
             ..reporter.describe_cluster(is_current, groups, faulty_disks, write_error, &activity)
         })
         .await
@@ -238,6 +245,9 @@ impl StatusReporter {
             traffic: None,
             sites: Vec::new(),
             drains: Vec::new(),
+            disk_drains: Vec::new(),
+            joins: Vec::new(),
+            removals: Vec::new(),
             cluster_id: self.cluster.bundle.parameters().cluster_id.to_string(),
             profile: self.cluster.profile,
             is_current,
@@ -271,7 +281,9 @@ impl StatusReporter {
         report.repair.progress =
             progress::describe_progress(&report, topology, &schedule, volumes, activity);
         report.sites = sites::describe_sites(&report, &view);
-        report.drains = drains::describe_drains(&report, &view);
+        let rates = self.activity.get_move_rates();
+        (report.drains, report.disk_drains) = drains::describe_drains(&report, &view, &rates);
+        report.joins = joins::describe_joins(&report, &view, &rates);
         report.verdict = Verdict::new(&report, self.repair_delays.repair_delay);
         #[cfg(feature = "fault-injection")]
         if clast_faults::is_fault_set("bug_always_safe") {

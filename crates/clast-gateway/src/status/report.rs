@@ -12,8 +12,8 @@ use clast_planner::stripe::StripeGeometry;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    DiskReport, DrainReport, DurabilityReport, LOST_HISTORY_KIND, Notice, RaftGroupReport,
-    RepairProgress, SiteReport, TrafficReport, Verdict,
+    DiskReport, DrainReport, DurabilityReport, JoinReport, LOST_HISTORY_KIND, Notice,
+    RaftGroupReport, RemovalReport, RepairProgress, SiteReport, TrafficReport, Verdict,
 };
 use crate::usage::SpaceReport;
 
@@ -94,6 +94,15 @@ pub struct StatusReport {
     /// The nodes that are being drained or removed.
     #[serde(default)]
     pub drains: Vec<DrainReport>,
+    /// The disks that are being drained, or are drained and not yet replaced.
+    #[serde(default)]
+    pub disk_drains: Vec<DrainReport>,
+    /// The nodes that are being filled.
+    #[serde(default)]
+    pub joins: Vec<JoinReport>,
+    /// The nodes that were removed in the last 7 days, if the `cluster` group has answered.
+    #[serde(default)]
+    pub removals: Vec<RemovalReport>,
     /// Every gateway that has registered.
     pub gateways: Vec<GatewayReport>,
 }

@@ -110,17 +110,62 @@ pub struct SiteReport {
     pub is_needed_for_quorum: bool,
 }
 
-/// The progress of one node that is being drained or removed.
+/// How far the moves of a drain or a join are.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct MoveProgress {
+    /// The number of slots that are still to move.
+    pub remaining_slot_count: usize,
+    /// Their stored bytes. For a join, this is an estimate.
+    pub remaining_bytes: u64,
+    /// The share of the slots that have moved, unless the drain began before its format was active.
+    pub percent_done: Option<usize>,
+    /// The number of slots that are moving now.
+    pub transfer_count: usize,
+    /// The time that `remaining_bytes` take at the recent rate, once a slot has moved.
+    pub remaining_seconds: Option<u64>,
+    /// What else must happen before the end, as phrases.
+    pub obstacles: Vec<String>,
+}
+
+/// The progress of one node that is being drained or removed, or of one disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DrainReport {
     /// The name of the node.
     pub node: String,
-    /// The stored bytes of the slots that the node still holds.
-    pub remaining_bytes: u64,
-    /// The number of Raft groups in which the node still votes.
+    /// The data directory, if this is the drain of one disk.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub directory: Option<String>,
+    /// What is left to move.
+    #[serde(flatten)]
+    pub progress: MoveProgress,
+    /// The number of Raft groups in which the node still votes, with a replica on the drained disks.
     pub raft_group_count: usize,
-    /// Whether the current metadata lists no file and no vote on the node.
+    /// Whether the current metadata lists no file and no vote on the node or disk.
     pub is_safe_to_stop: bool,
     /// A phrase for the state, such as "safe to stop".
+    pub summary: String,
+}
+
+/// The progress of one node that has far fewer slots than its share, such as a new one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JoinReport {
+    /// The name of the node.
+    pub node: String,
+    /// What is left to move.
+    #[serde(flatten)]
+    pub progress: MoveProgress,
+    /// A phrase for the state.
+    pub summary: String,
+}
+
+/// A node whose removal has recently finished.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemovalReport {
+    /// The name of the node.
+    pub node: String,
+    /// The end of the removal in RFC 3339 format.
+    pub time: String,
+    /// A phrase for the state.
     pub summary: String,
 }

@@ -3,12 +3,18 @@
 //! The node is untrusted. It can describe only its own directories, within fixed lengths, and take
 //! only its own files out of service, which it could also do by not answering.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use clast_metadata::MetadataError;
-use clast_planner::{Disk, MAX_DISK_COUNT, Node, NodeDisks, SlotFileId, Timestamp};
-use clast_protocol::{DirectoryReport, NodeReport};
-use clast_runtime::cluster::ClusterHandle;
+use clast_metadata::{ClusterView, MetadataError};
+use clast_planner::{
+    Disk, DiskDrain, DiskDrainState, DiskId, MAX_DISK_COUNT, Node, NodeDisks, SlotFileId, Timestamp,
+};
+use clast_protocol::{DirectoryReport, DiskContent, NodeReport, ReloadDiskDrains};
+use clast_rpc::Payload;
+use clast_runtime::cluster::{ClusterHandle, get_peer};
+
+const RELOAD_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Commits the disks of `report` if they differ from those of `node`, which was read before the
 /// probe was sent.
@@ -17,14 +23,30 @@ pub async fn commit_disks(
     node: &Node,
     report: &NodeReport,
 ) -> Result<(), MetadataError> {
+    if !report.directories.is_empty() && !report.draining_disks.keys().eq(node.disks.drains.keys())
+    {
+        reload_drains(cluster, node).await;
+    }
     let view = cluster.get_view();
-    let is_own_file = |file: SlotFileId| {
-        view.get_volume(file.volume)
-            .is_some_and(|volume| volume.iter_files().any(|entry| entry == (file, node.id)))
-    };
+    let is_own_file = |file| is_listed_file(&view, node, file);
     match plan_disks(&node.disks, report, is_own_file, Timestamp::now()) {
         Some(disks) => cluster.metadata.update_disks(node, disks).await,
         None => Ok(()),
+    }
+}
+
+/// Returns whether the volume table has `file` on `node`.
+pub(crate) fn is_listed_file(view: &ClusterView, node: &Node, file: SlotFileId) -> bool {
+    view.get_volume(file.volume)
+        .is_some_and(|volume| volume.iter_files().any(|entry| entry == (file, node.id)))
+}
+
+/// Asks `node` to read which of its disks are draining. After a failure, its next probe asks again.
+pub(crate) async fn reload_drains(cluster: &ClusterHandle, node: &Node) {
+    let peer = get_peer(node);
+    let call = (cluster.rpc).call(&peer, &ReloadDiskDrains, Payload::empty(), RELOAD_TIMEOUT);
+    if let Err(error) = call.await {
+        tracing::debug!(node = node.name, %error, "a node did not reload its disk drains");
     }
 }
 
@@ -57,12 +79,51 @@ fn plan_disks(
         let since = since.filter(|&since| !super::liveness::is_postdated(since, now));
         down_slots.insert(file.generation, since.unwrap_or(now));
     }
+    let has_disk = |id: DiskId| entries.iter().any(|disk| disk.get_id() == Some(id));
+    let drains: BTreeMap<_, _> = (committed.drains.iter().filter(|&(&id, _)| has_disk(id)))
+        .map(|(id, drain)| {
+            (
+                *id,
+                plan_drain(drain, report.draining_disks.get(id), &is_own_file),
+            )
+        })
+        .collect();
     let is_unchanged = down_slots == committed.down_slots
+        && drains == committed.drains
         && (entries.iter().map(round_entry)).eq(committed.entries.iter().map(round_entry));
     (!is_unchanged).then_some(NodeDisks {
         entries,
         down_slots,
+        drains,
     })
+}
+
+/// Returns what a node's entry for a draining disk, if it has one, makes of `committed`.
+fn plan_drain(
+    committed: &DiskDrain,
+    reported: Option<&Option<DiskContent>>,
+    is_own_file: impl Fn(SlotFileId) -> bool,
+) -> DiskDrain {
+    let mut drain = committed.clone();
+    match reported {
+        None => drain.state = DiskDrainState::Requested,
+        // The disk is not in use, and has what it had.
+        Some(None) => {}
+        Some(Some(content)) => {
+            drain.has_metadata_store = content.has_metadata_store;
+            drain.state = match content.files.is_empty() {
+                true => DiskDrainState::Empty,
+                false => DiskDrainState::Confirmed,
+            };
+            let own_files = content.files.iter().filter(|&&file| is_own_file(file));
+            let files = BTreeSet::from_iter(own_files.map(|file| file.generation));
+            // A union could grow without limit.
+            if !files.is_subset(&drain.files) {
+                drain.files = files;
+            }
+        }
+    }
+    drain
 }
 
 /// Rounds the error count, so that a disk with many bad sectors causes few commits.
@@ -126,6 +187,59 @@ mod tests {
             let planned = plan_at(&disks, &report, 40).unwrap();
             assert_eq!(planned.down_slots.len(), expected_count);
         }
+    }
+
+    #[test]
+    fn a_drain_is_committed_when_its_state_changes_or_it_gains_a_file() {
+        use DiskDrainState::{Confirmed, Empty, Requested};
+
+        let (id, mut report) = (DiskId(7), build_report(&["/disk".into()], &[]));
+        report.directories[0].disk.identity = Some(clast_planner::DiskIdentity {
+            id,
+            mount_point: "/".into(),
+        });
+        let mut disks = plan_at(&NodeDisks::default(), &report, 0).unwrap();
+        disks.drains.insert(id, DiskDrain::default());
+        for (generations, expected) in [
+            (None, None),
+            (
+                Some(vec![1, 2, FOREIGN_GENERATION]),
+                Some((Confirmed, vec![1, 2])),
+            ),
+            (Some(vec![2]), None),
+            (Some(vec![2, 3]), Some((Confirmed, vec![2, 3]))),
+            (Some(vec![FOREIGN_GENERATION]), None),
+            (Some(vec![]), Some((Empty, vec![2, 3]))),
+            (None, None),
+        ] {
+            let content = generations.map(|generations: Vec<u64>| DiskContent {
+                files: build_report(&[], &generations).down_slots,
+                has_metadata_store: false,
+            });
+            report.draining_disks = [(id, content)].into();
+            let planned = plan_at(&disks, &report, 0);
+            let actual = planned.as_ref().map(|planned| {
+                let drain = &planned.drains[&id];
+                (
+                    drain.state,
+                    Vec::from_iter(drain.files.iter().map(|file| file.0)),
+                )
+            });
+            assert_eq!(actual, expected);
+            disks = planned.unwrap_or(disks);
+        }
+        report.draining_disks.clear();
+        assert_eq!(
+            plan_at(&disks, &report, 0).unwrap().drains[&id].state,
+            Requested
+        );
+
+        // Only an operator starts a drain, and a replacement ends it.
+        report
+            .draining_disks
+            .insert(DiskId(8), Some(DiskContent::default()));
+        report.directories[0].disk.identity.as_mut().unwrap().id = DiskId(8);
+        assert!(plan_at(&disks, &report, 0).unwrap().drains.is_empty());
     }
 
     #[test]

@@ -18,6 +18,7 @@ use clast_runtime::worker::{TaskGroup, Worker};
 use tokio::sync::mpsc;
 
 pub use self::disks::{commit_disks, iter_valid_directories};
+pub(crate) use self::disks::{is_listed_file, reload_drains};
 use crate::integrity::FindingCounters;
 
 /// Returns the workers that probe nodes and commit the reports of `damage_receiver`.

@@ -11,7 +11,7 @@ use clast_codec::Profile;
 use clast_common::task::run_blocking;
 use clast_metadata::{ClusterView, MetadataError, Rejection};
 use clast_planner::placement::{PlacementError, place_volume};
-use clast_planner::repair::{EvacuationError, holds_needed_fragments, plan_evacuation};
+use clast_planner::repair::{Evacuation, EvacuationError, holds_needed_fragments, plan_evacuation};
 use clast_planner::{Membership, Node, NodeId, RangeSet, Topology, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,9 @@ pub struct MembershipReport {
     /// The named gateways.
     #[serde(default)]
     pub gateways: Vec<String>,
+    /// The selected data directories, if only disks of a node change.
+    #[serde(default)]
+    pub directories: Vec<String>,
 }
 
 /// The slots that will leave one node.
@@ -57,12 +60,50 @@ pub struct NodeEvacuation {
     pub byte_count: u64,
 }
 
+impl NodeEvacuation {
+    pub(super) fn new(name: String, evacuation: Evacuation) -> Self {
+        Self {
+            name,
+            slot_count: evacuation.slot_count,
+            cross_site_slot_count: evacuation.cross_site_slot_count,
+            byte_count: evacuation.byte_count,
+        }
+    }
+}
+
 /// Why a change of membership was refused or failed.
 #[derive(Debug, thiserror::Error)]
 pub enum MembershipError {
     /// A name is not in the node table.
     #[error("the cluster has no node named {0:?}")]
     NoSuchNode(String),
+    /// The request for a drain of disks names none.
+    #[error("`disks` must name at least one data directory, device or serial number")]
+    NoDiskSelected,
+    /// A selector matches no entry of the node's disks.
+    #[error(
+        "{node} has no data directory, device or serial number {disk:?}; `clast cluster disks {node}` lists them"
+    )]
+    NoSuchDisk {
+        /// The name of the node.
+        node: String,
+        /// The selector.
+        disk: String,
+    },
+    /// The disk to drain has failed or is missing.
+    #[error("the disk of {0:?} is not in use, so its slots are repaired without a drain")]
+    DiskNotInUse(String),
+    /// The node would have no disk for new slot files.
+    #[error("refused, because {0} has no other working disk; drain the whole node instead")]
+    LastDisk(String),
+    /// Only a node knows which files are on its disks.
+    #[error("{node} did not describe its disks: {cause}")]
+    NodeSilent {
+        /// The name of the node.
+        node: String,
+        /// The error of the call.
+        cause: String,
+    },
     /// A gateway to remove has a lease.
     #[error("gateway {0} is running; stop it, and wait until `clast status` lists it as down")]
     GatewayRunning(String),
@@ -89,17 +130,7 @@ impl MembershipCommands {
         request: MembershipRequest,
         membership: Membership,
     ) -> Result<MembershipReport, MembershipError> {
-        for _ in 0..MAX_CONFLICT_RETRY_COUNT {
-            match self
-                .try_change_membership(request.clone(), membership)
-                .await
-            {
-                Err(MembershipError::Metadata(MetadataError::Rejected(Rejection::Conflict))) => {}
-                result => return result,
-            }
-        }
-        let reason = "other commands keep changing the membership of nodes".to_owned();
-        Err(MetadataError::Unavailable(reason).into())
+        retry_after_conflicts(|| self.try_change_membership(request.clone(), membership)).await
     }
 
     /// Fails with a conflict if a node that was active at the check no longer is at the commit.
@@ -164,8 +195,23 @@ impl MembershipCommands {
             membership: membership.to_string(),
             nodes: evacuations,
             gateways: gateways.into_iter().map(|record| record.name).collect(),
+            directories: Vec::new(),
         })
     }
+}
+
+/// Repeats `attempt`, which checks and commits a change, while its commit meets a conflict.
+pub(super) async fn retry_after_conflicts<T, F: Future<Output = Result<T, MembershipError>>>(
+    attempt: impl Fn() -> F,
+) -> Result<T, MembershipError> {
+    for _ in 0..MAX_CONFLICT_RETRY_COUNT {
+        match attempt().await {
+            Err(MembershipError::Metadata(MetadataError::Rejected(Rejection::Conflict))) => {}
+            result => return result,
+        }
+    }
+    let reason = "other commands keep changing the node table".to_owned();
+    Err(MetadataError::Unavailable(reason).into())
 }
 
 /// Returns the abandoned holders of volume `id` once `nodes` have `membership`. Of `nodes`, these are the ones
@@ -233,12 +279,7 @@ fn check_change(
     }
     let describe_node = |node: Node| {
         let evacuation = evacuations.get(&node.id).copied().unwrap_or_default();
-        NodeEvacuation {
-            name: node.name,
-            slot_count: evacuation.slot_count,
-            cross_site_slot_count: evacuation.cross_site_slot_count,
-            byte_count: evacuation.byte_count,
-        }
+        NodeEvacuation::new(node.name, evacuation)
     };
     Ok(nodes.into_iter().map(describe_node).collect())
 }

@@ -1,8 +1,9 @@
-//! What an operator does to a running cluster: drain and remove nodes, postpone their repair, and
-//! change settings. Also the retirement of nodes that are gone.
+//! What an operator does to a running cluster: drain disks, drain and remove nodes, postpone their repair,
+//! and change settings. Also the retirement of nodes that are gone.
 //!
 //! These operations only commit intent to the `cluster` group. The repair scheduler moves the data.
 
+mod disk_drain;
 mod drain;
 mod maintenance;
 mod quarantine;
@@ -18,6 +19,7 @@ use clast_metadata::MetadataError;
 use clast_planner::VolumeId;
 use clast_runtime::cluster::ClusterHandle;
 
+pub use self::disk_drain::DiskDrainRequest;
 pub use self::drain::{MembershipError, MembershipReport, MembershipRequest, NodeEvacuation};
 pub use self::maintenance::{MaintenanceReport, MaintenanceRequest, NodeRequestError};
 pub use self::maintenance::{describe_maintenance, format_maintenance_end, list_members};

@@ -366,6 +366,7 @@ fn diff_node_states(view: &ClusterView, previous: &ClusterView) -> Vec<NodeId> {
             node.quarantined,
             node.maintenance_end,
             down_slots,
+            node.disks.drains.clone(),
         )
     };
     view.topology()

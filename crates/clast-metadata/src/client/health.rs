@@ -1,14 +1,15 @@
 //! Calls that keep the status of the cluster true.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use clast_planner::{Disk, Node, NodeDisks, Timestamp};
+use clast_planner::{Disk, DiskId, Node, NodeDisks, Timestamp};
 use clast_raft::GroupId;
 use clast_rpc::FormatVersion;
 
 use super::{MetadataClient, Result, Transport};
 use crate::catalog::manifests::GetManifest;
-use crate::cluster::disks::{ListOwnDisks, UpdateDisks};
+use crate::cluster::disks::{ListOwnDisks, ListOwnDrainingDisks, UpdateDisks};
 use crate::cluster::registration::DescribeCaller;
 use crate::cluster::settings::GetSettings;
 use crate::cluster::shutdown::AnnounceShutdown;
@@ -45,6 +46,14 @@ impl<T: Transport> MetadataClient<T> {
             return Ok(Vec::new());
         }
         self.query_cluster(ListOwnDisks {}).await
+    }
+
+    /// Returns the draining disks of the calling node.
+    pub async fn list_own_draining_disks(&self) -> Result<BTreeSet<DiskId>> {
+        if self.transport.get_active_format() < FormatVersion::DISK_DRAINS {
+            return Ok(BTreeSet::new());
+        }
+        self.query_cluster(ListOwnDrainingDisks {}).await
     }
 
     /// Makes a linearizable read of one row of `group`.

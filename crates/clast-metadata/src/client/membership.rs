@@ -7,6 +7,7 @@ use std::ops::Range;
 use clast_planner::{
     GatewayId, GatewaySession, Membership, Node, NodeId, SlotFileId, Timestamp, VolumeId,
 };
+use clast_rpc::FormatVersion;
 
 use super::cluster::retry_on_conflict;
 use super::{MetadataClient, Result, Transport};
@@ -15,12 +16,12 @@ use crate::catalog::volume_files::ListVolumeFiles;
 use crate::cluster::gateways::RenewLease;
 use crate::cluster::membership::ChangeMembership;
 use crate::cluster::nodes::GetNode;
-use crate::cluster::retirement::{NeedsRegistration, RetireNode};
+use crate::cluster::retirement::{ListRemovals, NeedsRegistration, RetireNode};
 use crate::cluster::settings::{GetSettings, ReplaceSettings};
 use crate::cluster::stuck_volumes::ReportStuckVolumes;
 use crate::{
-    ClusterSettings, FileName, GatewayRecord, MAX_PAGE_LENGTH, MetadataError, NodeUpdate,
-    Rejection, StuckVolumes,
+    ClusterSettings, FileName, GatewayRecord, MAX_PAGE_LENGTH, MetadataError, NodeRemoval,
+    NodeUpdate, Rejection, StuckVolumes,
 };
 
 impl<T: Transport> MetadataClient<T> {
@@ -99,8 +100,21 @@ impl<T: Transport> MetadataClient<T> {
             node: node.id,
             revision: node.revision,
             examined_files: examined_files.to_vec(),
+            time: self.records_removals().then(Timestamp::now),
         })
         .await
+    }
+
+    /// Returns the latest finished removals of nodes, oldest first.
+    pub async fn list_removals(&self) -> Result<Vec<NodeRemoval>> {
+        if !self.records_removals() {
+            return Ok(Vec::new());
+        }
+        self.query_cluster(ListRemovals {}).await
+    }
+
+    fn records_removals(&self) -> bool {
+        self.transport.get_active_format() >= FormatVersion::DISK_DRAINS
     }
 
     /// Ends `session` permanently. Its gateway is not listed until it registers again.

@@ -1,7 +1,9 @@
 //! The disks in the node table.
 
+use std::collections::BTreeSet;
+
 use clast_codec::Profile;
-use clast_planner::{Disk, Node, NodeDisks, NodeId};
+use clast_planner::{Disk, DiskId, Node, NodeDisks, NodeId};
 use clast_raft::{ReadView, Transaction};
 use clast_rpc::{FormatVersion, Identity, Role};
 use serde::{Deserialize, Serialize};
@@ -25,7 +27,12 @@ impl Command for UpdateDisks {
     type Response = ();
 
     fn get_required_format(&self) -> FormatVersion {
-        FormatVersion::V2
+        let has_device = self.disks.entries.iter().any(|disk| disk.device.is_some());
+        if has_device || !self.disks.drains.is_empty() {
+            FormatVersion::DISK_DRAINS
+        } else {
+            FormatVersion::V2
+        }
     }
 
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
@@ -69,11 +76,29 @@ impl Query for ListOwnDisks {
     const CALLERS: &'static [Role] = &[Role::Node];
 
     fn execute(self, view: &ReadView, caller: &Identity) -> Outcome<Vec<Disk>> {
-        let Some(registration) = NODE_REGISTRATIONS.get(view, &*caller.name)? else {
-            return Ok(Vec::new());
-        };
-        let id = NodeId(registration.id);
-        let node = NODES.get(view, id)?.or(RETIRED_NODES.get(view, id)?);
-        Ok(node.map(|node| node.disks.entries).unwrap_or_default())
+        Ok(load_own_disks(view, caller)?.entries)
     }
+}
+
+/// The draining disks of the caller, which need not have registered.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListOwnDrainingDisks {}
+
+impl Query for ListOwnDrainingDisks {
+    type Response = BTreeSet<DiskId>;
+    const IS_ALLOWED_IN_RECOVERY: bool = true;
+    const CALLERS: &'static [Role] = &[Role::Node];
+
+    fn execute(self, view: &ReadView, caller: &Identity) -> Outcome<BTreeSet<DiskId>> {
+        Ok(load_own_disks(view, caller)?.drains.into_keys().collect())
+    }
+}
+
+fn load_own_disks(view: &ReadView, caller: &Identity) -> Outcome<NodeDisks> {
+    let Some(registration) = NODE_REGISTRATIONS.get(view, &*caller.name)? else {
+        return Ok(NodeDisks::default());
+    };
+    let id = NodeId(registration.id);
+    let node = NODES.get(view, id)?.or(RETIRED_NODES.get(view, id)?);
+    Ok(node.map(|node| node.disks).unwrap_or_default())
 }

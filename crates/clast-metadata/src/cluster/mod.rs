@@ -42,7 +42,7 @@ use access::{
 use changes::ListChanges;
 use clast_raft::{Candidate, MachineError, ReadView};
 use conflicts::RecordKeyConflict;
-use disks::{ListOwnDisks, UpdateDisks};
+use disks::{ListOwnDisks, ListOwnDrainingDisks, UpdateDisks};
 use findings::{LiftQuarantine, RecordFinding};
 use gateways::{AnnounceGatewayStop, ExpireLease, RegisterGateway, RenewLease};
 use losses::ReplaceAcknowledgedLoss;
@@ -55,7 +55,7 @@ use recovery::{
 use registration::{DescribeCaller, HasRegistered};
 use repair::{AbortRepair, BeginRepair, CommitRepair, RecordRepairProgress};
 use restrictions::{GetRestrictions, RestoreRestrictions};
-use retirement::{NeedsRegistration, RetireNode};
+use retirement::{ListRemovals, NeedsRegistration, RetireNode};
 use scrub::{RecordScrubProgress, RequestScrub};
 use security::UpdateSecurity;
 use settings::{GetSettings, ReplaceSettings};
@@ -153,6 +153,8 @@ crate::request::define_machine! {
         GetGroupTimes,
         ListOwnSlots,
         ListOwnDisks,
+        ListOwnDrainingDisks,
+        ListRemovals,
         ListChanges,
         ListShardPositions,
         GetWithdrawal,

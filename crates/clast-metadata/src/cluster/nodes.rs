@@ -148,7 +148,7 @@ pub(super) fn update_node(transaction: &mut Transaction, update: &NodeUpdate) ->
     let Some(previous) = NODES.get(transaction, update.node)? else {
         return Ok(false);
     };
-    let node = Node {
+    let mut node = Node {
         liveness: update.liveness.unwrap_or(previous.liveness),
         suspected_by: update
             .suspected_by
@@ -177,6 +177,13 @@ pub(super) fn update_node(transaction: &mut Transaction, update: &NodeUpdate) ->
     }
     if node.membership == Membership::Removed {
         remove_site_member(transaction, &node)?;
+    }
+    if !node.is_draining() {
+        node.initial_drain_slot_count = None;
+    } else if !previous.is_draining()
+        && transaction.get_format_version() >= FormatVersion::DISK_DRAINS
+    {
+        node.initial_drain_slot_count = Some(NODE_VOLUMES.scan_all(transaction, node.id)?.len());
     }
     let is_status_changed =
         (node.membership, node.quarantined) != (previous.membership, previous.quarantined);
@@ -217,7 +224,7 @@ pub(super) fn list_candidates(view: &ReadView) -> Outcome<Vec<Candidate>> {
         site: site_names.get(&node.site).cloned().unwrap_or_default(),
         address: node.address,
         is_up: node.is_up(),
-        is_eligible: is_in_service(&node),
+        is_eligible: is_in_service(&node) && !node.disks.is_metadata_draining(),
         is_in_maintenance: node.is_in_maintenance(Timestamp::now()),
         name: node.name,
     };

@@ -6,16 +6,20 @@
 use std::net::SocketAddr;
 
 use clast_codec::Profile;
-use clast_planner::{Membership, Node, NodeId, SlotFileId};
+use clast_planner::{Membership, Node, NodeId, SlotFileId, Timestamp};
 use clast_raft::{ReadView, Transaction};
 use clast_rpc::{FormatVersion, Identity, Role};
 use serde::{Deserialize, Serialize};
 
 use super::changes::{Entity, delete_change, record_change};
 use super::nodes::remove_site_member;
-use super::schema::{NODE_REGISTRATIONS, NODE_VOLUMES, NODES, RETIRED_NODES, VOLUMES};
+use super::schema::{NODE_REGISTRATIONS, NODE_VOLUMES, NODES, REMOVALS, RETIRED_NODES, VOLUMES};
+use crate::NodeRemoval;
 use crate::error::Outcome;
 use crate::request::{Command, Query};
+
+/// More than the nodes of a large site.
+const MAX_REMOVAL_COUNT: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RetireNode {
@@ -24,6 +28,9 @@ pub(crate) struct RetireNode {
     /// The node's retained and salvaged files in which the gateway found no needed fragment.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub examined_files: Vec<SlotFileId>,
+    /// The time to record if this ends a removal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time: Option<Timestamp>,
 }
 
 impl Command for RetireNode {
@@ -31,7 +38,9 @@ impl Command for RetireNode {
     type Response = bool;
 
     fn get_required_format(&self) -> FormatVersion {
-        if self.examined_files.is_empty() {
+        if self.time.is_some() {
+            FormatVersion::DISK_DRAINS
+        } else if self.examined_files.is_empty() {
             FormatVersion::V1
         } else {
             FormatVersion::V16
@@ -57,6 +66,10 @@ impl Command for RetireNode {
         }
         if node.membership == Membership::Removing {
             node.membership = Membership::Removed;
+            if let Some(time) = self.time {
+                let name = node.name.clone();
+                record_removal(transaction, NodeRemoval { name, time })?;
+            }
         }
         RETIRED_NODES.put(transaction, node.id, &node)?;
         NODES.delete(transaction, node.id)?;
@@ -77,6 +90,25 @@ impl RetireNode {
             }
         }
         Ok(false)
+    }
+}
+
+fn record_removal(transaction: &mut Transaction, removal: NodeRemoval) -> Outcome<()> {
+    let mut removals = REMOVALS.get(transaction, ())?.unwrap_or_default();
+    removals.push(removal);
+    removals.drain(..removals.len().saturating_sub(MAX_REMOVAL_COUNT));
+    REMOVALS.put(transaction, (), &removals)
+}
+
+/// The latest removals, oldest first.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListRemovals {}
+
+impl Query for ListRemovals {
+    type Response = Vec<NodeRemoval>;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Vec<NodeRemoval>> {
+        Ok(REMOVALS.get(view, ())?.unwrap_or_default())
     }
 }
 

@@ -20,8 +20,8 @@ use crate::error::Outcome;
 use crate::recovery::RECOVERY_EPOCH;
 use crate::table::Table;
 use crate::{
-    AccessKey, Bucket, GatewayRecord, OwnedEpoch, Rejection, RepairCounters, ShardPosition,
-    UniqueId,
+    AccessKey, Bucket, GatewayRecord, NodeRemoval, OwnedEpoch, Rejection, RepairCounters,
+    ShardPosition, UniqueId,
 };
 
 /// The last issued number, by [`Sequence`].
@@ -76,6 +76,8 @@ pub(super) const STUCK_VOLUMES: Table<StuckVolumes> = Table::new(31);
 pub(super) const RETIRED_NODES: Table<Node> = Table::new(32);
 /// One row, absent until the site limit first becomes provisional, or format 18 is active.
 pub(super) const PROVISIONAL_SITE_LIMIT: Table<bool> = Table::new(33);
+/// One row: the latest removals of nodes, oldest first.
+pub(super) const REMOVALS: Table<Vec<NodeRemoval>> = Table::new(34);
 /// By node.
 pub(super) const FINDINGS: Table<NodeFindings> = Table::new(40);
 /// One row.

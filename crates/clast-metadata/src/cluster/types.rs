@@ -377,3 +377,12 @@ impl OwnedEpoch {
         })
     }
 }
+
+/// The finished removal of a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRemoval {
+    /// The name of the node.
+    pub name: String,
+    /// When the node left the node table.
+    pub time: clast_planner::Timestamp,
+}

@@ -268,6 +268,35 @@ async fn only_an_empty_node_is_retired_and_it_returns_unless_it_was_removed() {
         .register_node(build_registration(4))
         .await;
     assert_eq!(expect_rejection(registration), Rejection::NodeRemoved);
+    let removals = client.list_removals().await.unwrap();
+    assert!(
+        removals
+            .iter()
+            .map(|removal| &removal.name)
+            .eq([&node.name])
+    );
+    fixture.assert_duplicates_change_nothing().await;
+}
+
+#[tokio::test]
+async fn initial_slot_count_lasts_from_the_start_of_a_drain_until_the_activation() {
+    let fixture = Fixture::start().await;
+    fixture.create_volume(512).await;
+    for (membership, expected) in [
+        (Membership::Draining, Some(1)),
+        (Membership::Removing, Some(1)),
+        (Membership::Active, None),
+    ] {
+        let client = &fixture.client;
+        client
+            .set_node_membership(NodeId(1), membership)
+            .await
+            .unwrap();
+        assert_eq!(
+            load_node(&fixture, 1).await.initial_drain_slot_count,
+            expected
+        );
+    }
     fixture.assert_duplicates_change_nothing().await;
 }
 
@@ -335,6 +364,7 @@ async fn a_down_slot_seals_only_its_volume_and_disks_outlast_a_restart() {
     let disks = clast_planner::NodeDisks {
         entries: vec![clast_planner::Disk::default()],
         down_slots: [(affected.slots[1].generation, Timestamp(1))].into(),
+        ..Default::default()
     };
     fixture
         .client

@@ -124,6 +124,8 @@ impl MetadataService {
             detached: CancellationToken::new(),
             _runtime: runtime,
         };
+        node.store
+            .set_metadata_directory(service.data_directory.clone());
         Ok((service, router))
     }
 

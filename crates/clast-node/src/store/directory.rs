@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use clast_planner::capacity::compute_reserve_bytes;
-use clast_planner::{DiskIdentity, SlotFileId};
+use clast_planner::{BlockDevice, DiskIdentity, SlotFileId};
 use clast_rpc::Bundle;
 use rustix::fs::Access;
 
 use super::DirectoryError;
+use super::block_device::find_block_device;
 use super::disk;
 use super::header::{format_file_name, parse_file_name};
 use super::mount::find_mount_point;
@@ -31,6 +32,7 @@ pub struct DataDirectory {
     stamp: StampFile,
     identity: DiskIdentity,
     device: u64,
+    pub(super) block_device: Option<BlockDevice>,
     is_refreshing: AtomicBool,
     /// Serializes the updates of the ticket files.
     pub(super) restriction_lock: parking_lot::Mutex<()>,
@@ -61,6 +63,7 @@ impl DataDirectory {
         queue.record_progress();
         let stamp = StampFile::open(&path, bundle)?;
         queue.record_progress();
+        let device = handle.metadata().map_err(&to_error)?.dev();
         let directory = Self {
             identity: DiskIdentity {
                 id: clast_planner::DiskId(stamp.disk_id),
@@ -72,7 +75,8 @@ impl DataDirectory {
             queue,
             path,
             volume_path,
-            device: handle.metadata().map_err(&to_error)?.dev(),
+            device,
+            block_device: find_block_device(device),
             handle,
             capacity_bytes: AtomicU64::new(0),
             free_bytes: AtomicU64::new(0),

@@ -114,6 +114,7 @@ impl DirectoryEntry {
             }
         }
         state.record.identity = Some(identity.clone());
+        state.record.device = record.device.clone().or(state.record.device.take());
         state.record.error_count = record.error_count;
         state.record.has_failed |= record.has_failed;
         result

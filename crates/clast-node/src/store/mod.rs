@@ -4,11 +4,13 @@
 //! "Blocks" must run in the queue of the directory that they touch.
 
 mod append;
+mod block_device;
 mod condition;
 mod deallocation;
 mod directory;
 pub(crate) mod disk;
 pub(crate) mod disk_list;
+mod drains;
 mod duplicates;
 mod entry;
 mod error;
@@ -27,15 +29,16 @@ mod stamp;
 mod transfer;
 mod uncached;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
+use clast_planner::DiskId;
 use clast_protocol::{ClassCounters, DirectoryReport, DiskState, IoClass};
-use clast_rpc::Bundle;
+use clast_rpc::{Bundle, FormatVersion};
 use parking_lot::RwLock;
 use rand::seq::IndexedRandom;
 use rustix::process::{Resource, getrlimit};
@@ -70,6 +73,10 @@ pub struct Store {
     context: Arc<SlotContext>,
     /// Locked before the state of any entry.
     slots: RwLock<SlotTable>,
+    draining_disks: RwLock<BTreeSet<DiskId>>,
+    drain_reload_lock: tokio::sync::Mutex<()>,
+    /// The data directory that has the Raft store.
+    metadata_directory: RwLock<Option<PathBuf>>,
     bundle: Bundle,
 }
 
@@ -91,6 +98,9 @@ impl Store {
             is_published: AtomicBool::new(false),
             context: Arc::new(SlotContext::new(*bundle.parameters(), descriptor_limit)),
             slots: RwLock::default(),
+            draining_disks: RwLock::default(),
+            drain_reload_lock: Default::default(),
+            metadata_directory: RwLock::default(),
             bundle: bundle.clone(),
         };
         let entries = Arc::downgrade(&store.entries);
@@ -117,10 +127,16 @@ impl Store {
         if !self.is_published.load(Ordering::Acquire) {
             return Vec::new();
         }
-        self.entries
-            .iter()
-            .map(DirectoryEntry::build_report)
-            .collect()
+        let names_devices = self.bundle.active_format().get_version() >= FormatVersion::DISK_DRAINS;
+        let draining_disks = self.draining_disks.read().clone();
+        let build_report = |entry: &DirectoryEntry| {
+            let mut report = entry.build_report();
+            report.disk.device.take_if(|_| !names_devices);
+            let is_draining = (report.disk.get_id()).is_some_and(|id| draining_disks.contains(&id));
+            report.usable_bytes.take_if(|_| is_draining);
+            report
+        };
+        self.entries.iter().map(build_report).collect()
     }
 
     /// Returns the counters of each configured directory's queue. A closed one has none.
@@ -169,10 +185,14 @@ impl Store {
         (self.entries.iter()).all(|entry| entry.build_report().disk.state == DiskState::Stalled)
     }
 
-    /// Returns the usage as of the last refresh. A shared file system counts once.
+    /// Returns the usage as of the last refresh. A shared file system counts once. A draining disk has
+    /// no free space, and counts toward the capacity only if the node has no other.
     pub fn get_space_usage(&self) -> SpaceUsage {
-        let devices: BTreeMap<_, _> = self
-            .iter_usable_directories()
+        let (draining, active): (Vec<_>, Vec<_>) =
+            (self.iter_usable_directories()).partition(|directory| self.is_draining(directory));
+        let has_active_disk = !active.is_empty();
+        let devices: BTreeMap<_, _> = (if has_active_disk { active } else { draining })
+            .into_iter()
             .map(|directory| (directory.device(), directory))
             .collect();
         let sum = |get_bytes: fn(&DataDirectory) -> u64| -> u64 {
@@ -183,7 +203,7 @@ impl Store {
         let max_free = sum(DataDirectory::get_placeable_bytes) + compute_enforced_reserve(capacity);
         SpaceUsage {
             capacity,
-            free: sum(DataDirectory::free_bytes).min(max_free),
+            free: u64::from(has_active_disk) * sum(DataDirectory::free_bytes).min(max_free),
             used: (self.slots.read().files.values())
                 .map(|slot| slot.length())
                 .sum(),
@@ -229,7 +249,10 @@ impl Store {
     /// emptiest one would put all files that are created together, and then grow together, on one disk.
     fn choose_directory(&self, length: u64) -> Option<Arc<DataDirectory>> {
         let mut directories = Vec::from_iter(self.iter_usable_directories());
-        directories.retain(|directory| directory.queue().get_health().state < DiskState::Stalled);
+        directories.retain(|directory| {
+            directory.queue().get_health().state < DiskState::Stalled
+                && !self.is_draining(directory)
+        });
         let add_size = |directory: Arc<DataDirectory>| (directory.get_usable_bytes(), directory);
         let mut candidates = Vec::from_iter(directories.into_iter().map(add_size));
         // If none has room, the file may still fit on the emptiest, because released ranges are holes.

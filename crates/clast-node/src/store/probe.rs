@@ -58,7 +58,7 @@ impl Store {
         files
     }
 
-    fn list_slots_in(&self, directories: &[Arc<DataDirectory>]) -> Vec<SlotFileId> {
+    pub(super) fn list_slots_in(&self, directories: &[Arc<DataDirectory>]) -> Vec<SlotFileId> {
         let slots = self.slots.read();
         let selected = (slots.files.values())
             .filter(|slot| (directories.iter()).any(|entry| entry.queue() == slot.queue()));
@@ -135,6 +135,7 @@ impl DataDirectory {
             cause: health.cause,
             error_count: health.error_count,
             has_failed: health.state == DiskState::Failed,
+            device: self.block_device.clone(),
         };
         if disk.has_failed {
             return DirectoryReport {

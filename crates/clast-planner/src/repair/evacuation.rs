@@ -116,9 +116,9 @@ pub fn holds_needed_fragments(
         })
 }
 
-/// Assigns a new holder to every slot of `volumes` that is not on a writable node, and returns the
-/// totals by old holder. Slots of nodes that are down are included, because their repair competes
-/// for the same spare nodes.
+/// Assigns a new holder to every slot of `volumes` that is draining or not on a writable node, and
+/// returns the totals by old holder. Slots of nodes that are down are included, because their repair
+/// competes for the same spare nodes.
 pub fn plan_evacuation<'a>(
     profile: Profile,
     topology: &Topology,
@@ -132,7 +132,10 @@ pub fn plan_evacuation<'a>(
         let length = volume.get_stored_length();
         let slots: Vec<_> = volume
             .iter_slots()
-            .filter(|(_, slot)| !topology.get_node(slot.node).is_some_and(Node::is_writable))
+            .filter(|(_, slot)| {
+                slot.is_draining(topology)
+                    || !topology.get_node(slot.node).is_some_and(Node::is_writable)
+            })
             .map(|(index, _)| index)
             .collect();
         // A move waits until the volume has all its slots.

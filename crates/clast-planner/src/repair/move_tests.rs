@@ -114,6 +114,7 @@ impl Cluster {
                     MovePlanner::new(PROFILE, topology, counts.clone(), |_| true, rebalancing);
                 for Newcomer { slot, node } in planner.plan_moves(volume, &mut self.rng) {
                     let source = std::mem::replace(&mut volume.slots[slot.as_usize()].node, node);
+                    volume.slots[slot.as_usize()].generation = Generation(1);
                     *counts.get_mut(&source).unwrap() -= 1;
                     *counts.get_mut(&node).unwrap() += 1;
                     move_count += 1;
@@ -296,6 +297,35 @@ fn a_drain_moves_what_its_preview_says() {
     cluster.modify_nodes(0..2, |node| node.membership = Membership::Active);
     cluster.apply_moves(Immediate);
     assert!(cluster.has_one_site_per_group());
+}
+
+#[test]
+fn a_disk_drain_moves_only_its_own_slots_with_or_without_a_spare_node() {
+    for nodes_per_site in [8, 12] {
+        let mut cluster = Cluster::new(6, nodes_per_site);
+        cluster.add_volumes(18);
+        let slots = cluster
+            .volumes
+            .iter_mut()
+            .flat_map(|volume| &mut volume.slots);
+        let slots = slots.filter(|slot| slot.node == NodeId(0)).step_by(2);
+        let slot_count = slots.map(|slot| slot.generation = Generation(2)).count();
+        let drain = crate::DiskDrain {
+            files: [Generation(2)].into(),
+            ..Default::default()
+        };
+        cluster.modify_nodes([0], |node| {
+            node.disks.drains = [(crate::DiskId(1), drain.clone())].into()
+        });
+        let preview = cluster.plan_evacuation().unwrap();
+        let counts = preview
+            .iter()
+            .map(|(node, evacuation)| (node.0, evacuation.slot_count));
+        assert_eq!(Vec::from_iter(counts), [(0, slot_count)]);
+        assert_eq!(cluster.apply_moves(Disabled), slot_count);
+        assert_eq!(cluster.plan_evacuation(), Ok(BTreeMap::new()));
+        assert!(cluster.has_one_site_per_group());
+    }
 }
 
 #[test]

@@ -20,6 +20,8 @@ use crate::{Membership, Node, NodeId, SiteId, SlotIndex, Topology, Volume};
 
 /// A node is in balance within this fraction of its share, or within one slot if that is more.
 const BALANCE_TOLERANCE: f64 = 0.05;
+/// The largest imbalance whose correction can wait, in multiples of the tolerance.
+const MAX_DEFERRED_DEVIATION: f64 = 2.0;
 
 #[derive(Default)]
 struct Site<'a> {
@@ -34,9 +36,13 @@ struct Site<'a> {
 }
 
 impl Site<'_> {
+    fn compute_share(&self, node: &Node) -> f64 {
+        self.slot_count as f64 * get_capacity(node) / self.capacity
+    }
+
     /// Returns the excess of `slot_count` over the share of `node`, in multiples of the tolerance.
     fn compute_deviation(&self, node: &Node, slot_count: usize) -> f64 {
-        let share = self.slot_count as f64 * get_capacity(node) / self.capacity;
+        let share = self.compute_share(node);
         (slot_count as f64 - share) / (share * BALANCE_TOLERANCE).max(1.0)
     }
 }
@@ -117,6 +123,17 @@ impl<'a> MovePlanner<'a> {
             moves.extend(sites.filter_map(|&site| self.plan_balancing_move(volume, site, rng)));
         }
         moves
+    }
+
+    /// Iterates over the nodes that are so far below their share of slots that no move to them is
+    /// deferred, with that share.
+    pub fn iter_underfilled_nodes(&self) -> impl Iterator<Item = (&'a Node, usize)> {
+        self.sites.values().flat_map(|site| {
+            let nodes = site.writable_nodes.iter().copied();
+            nodes
+                .filter(|node| self.get_deviation(node) < -MAX_DEFERRED_DEVIATION)
+                .map(|node| (node, site.compute_share(node) as usize))
+        })
     }
 
     /// Returns whether the node `id` may receive a slot.
@@ -236,7 +253,11 @@ impl<'a> MovePlanner<'a> {
         // Gateways that place volumes concurrently leave a small imbalance, which is no reason to
         // interrupt a writer.
         let can_defer_move = volume.owner.is_some() || self.rebalancing == Rebalancing::Deferred;
-        let threshold = if can_defer_move { 2.0 } else { 1.0 };
+        let threshold = if can_defer_move {
+            MAX_DEFERRED_DEVIATION
+        } else {
+            1.0
+        };
         let is_unbalanced = |node: &&Node| self.get_deviation(node).abs() > threshold;
         if volume.committed_length == 0 || self.sites[&site].max_deviation <= threshold {
             return None;
@@ -244,7 +265,8 @@ impl<'a> MovePlanner<'a> {
         let mut holders: Vec<_> = volume
             .iter_slots()
             .filter_map(|(index, slot)| Some((index, self.topology.get_node(slot.node)?)))
-            .filter(|(_, node)| node.site == site)
+            // A node seems overloaded until the slots of its draining disk have left.
+            .filter(|(_, node)| node.site == site && !node.disks.has_unfinished_drain())
             .collect();
         holders.shuffle(rng);
         let (slot, source) = holders

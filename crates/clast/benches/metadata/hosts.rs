@@ -174,6 +174,7 @@ fn build_router() -> Router {
     });
     router.register(move |_, Probe, _| {
         let report = NodeReport {
+            draining_disks: Default::default(),
             directories: Vec::new(),
             down_slots: Vec::new(),
             ready: true,

@@ -52,7 +52,7 @@ impl Report for Vec<DiskReport> {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
         writeln!(
             output,
-            "NODE\tDIRECTORY\tSTATE\tERRORS\tLATENCY\tQUEUED\tUSED\tNOTE"
+            "NODE\tDIRECTORY\tSTATE\tERRORS\tLATENCY\tQUEUED\tUSED\tDEVICE\tSERIAL\tNOTE"
         )?;
         self.iter().try_for_each(|disk| write_row(disk, output))
     }
@@ -65,13 +65,16 @@ pub(super) fn format_usage((capacity_bytes, free_bytes): (u64, u64)) -> String {
 
 fn write_row(disk: &DiskReport, output: &mut dyn Write) -> io::Result<()> {
     let format_time = |seconds: f64| format!("{:.1} ms", seconds * 1000.0);
-    let measurements = [
+    let optional_fields = [
         disk.service_seconds.map(format_time),
         disk.queue_seconds.map(format_time),
         disk.capacity_bytes.zip(disk.free_bytes).map(format_usage),
+        disk.device.as_deref().map(escape_controls),
+        disk.serial_number.as_deref().map(escape_controls),
     ];
     let notes = [
         (!disk.is_current).then_some("last known state"),
+        disk.is_draining.then_some("draining"),
         (disk.has_failed && disk.state != DiskState::Failed).then_some("has failed before"),
         (!disk.cause.is_empty()).then_some(disk.cause.as_str()),
     ];
@@ -82,7 +85,7 @@ fn write_row(disk: &DiskReport, output: &mut dyn Write) -> io::Result<()> {
         escape_controls(&disk.directory),
         disk.state,
         disk.error_count,
-        measurements
+        optional_fields
             .map(|text| text.unwrap_or("-".into()))
             .join("\t"),
         escape_controls(&Vec::from_iter(notes.into_iter().flatten()).join("; "))

@@ -25,13 +25,13 @@ pub enum ClusterCommand {
     Nodes(nodes::ListArguments),
     /// Postpone the repair of nodes or a site that will be down for a known time
     Maintenance(nodes::MaintenanceArguments),
-    /// Move all slots off nodes, which stay in the cluster
-    Drain(membership::EvacuationArguments),
+    /// Move all slots off nodes, which stay in the cluster, or off single disks of a node
+    Drain(membership::DrainArguments),
     /// Move all slots off nodes, then remove the nodes permanently; or remove stopped gateways
     Remove(membership::EvacuationArguments),
     /// Undo a drain, or cancel a removal that has not finished
-    Activate(membership::NodeArguments),
-    /// Show the state, errors, latency and fullness of each disk
+    Activate(membership::ActivateArguments),
+    /// Show the state, errors, latency, fullness, device and serial number of each disk
     Disks(disks::ListArguments),
     /// Make a node use a data directory as it is now, and clear the record of its disk's failure
     ReplaceDisk(disks::ReplaceArguments),
@@ -56,9 +56,9 @@ impl ClusterCommand {
             Self::OkToStop(arguments) => arguments.run().await,
             Self::Nodes(arguments) => arguments.run().await,
             Self::Maintenance(arguments) => arguments.run().await,
-            Self::Drain(arguments) => arguments.run("nodes/drain").await,
+            Self::Drain(arguments) => arguments.run().await,
             Self::Remove(arguments) => arguments.run("nodes/remove").await,
-            Self::Activate(arguments) => arguments.post_request("nodes/activate", false).await,
+            Self::Activate(arguments) => arguments.run().await,
             Self::Disks(arguments) => arguments.run().await,
             Self::ReplaceDisk(arguments) => arguments.run().await,
             Self::Set(arguments) => arguments.run().await,

@@ -61,10 +61,7 @@ impl Report for StatusReport {
         if let Some(traffic) = &self.traffic {
             traffic.write_text(output)?;
         }
-        for drain in &self.drains {
-            let [node, summary] = [&drain.node, &drain.summary].map(|text| escape_controls(text));
-            writeln!(output, "Drain of {node}\t{summary}")?;
-        }
+        write_moves(self, output)?;
         let repair = &self.repair;
         writeln!(
             output,
@@ -203,6 +200,32 @@ impl Report for RaftGroupReport {
             )
         })
     }
+}
+
+/// Writes a line for each drain, join and recent removal.
+fn write_moves(report: &StatusReport, output: &mut dyn Write) -> io::Result<()> {
+    let drains = report
+        .drains
+        .iter()
+        .chain(&report.disk_drains)
+        .map(|drain| {
+            let directory = drain.directory.as_ref().map(|path| format!(":{path}"));
+            (
+                format!("Drain of {}{}", drain.node, directory.unwrap_or_default()),
+                &drain.summary,
+            )
+        });
+    let joins = (report.joins.iter()).map(|join| (format!("Join of {}", join.node), &join.summary));
+    let removals = (report.removals.iter())
+        .map(|removal| (format!("Removal of {}", removal.node), &removal.summary));
+    (drains.chain(joins).chain(removals)).try_for_each(|(subject, summary)| {
+        writeln!(
+            output,
+            "{}\t{}",
+            escape_controls(&subject),
+            escape_controls(summary)
+        )
+    })
 }
 
 fn write_progress(report: &StatusReport, output: &mut dyn Write) -> io::Result<()> {
