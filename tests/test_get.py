@@ -18,7 +18,10 @@ def stored_object(client, bucket):
 
 @pytest.mark.parametrize(
     ("specification", "first", "last"),
-    [("2-4", 2, 4), ("7-", 7, 9), ("-3", 7, 9), ("-99", 0, 9), ("8-99", 8, 9), ("0-0", 0, 0)],
+    [
+        *[("2-4", 2, 4), ("7-", 7, 9), ("-3", 7, 9), ("-99", 0, 9), ("8-99", 8, 9), ("0-0", 0, 0)],
+        *[(f"8-{2**63}", 8, 9), (f"8-{2**70}", 8, 9), (f"-{2**70}", 0, 9)],
+    ],
 )
 def test_range_forms(client, bucket, specification, first, last):
     header = f"bytes={specification}"
@@ -30,14 +33,16 @@ def test_range_forms(client, bucket, specification, first, last):
         assert response["ContentLength"] == last + 1 - first
 
 
-@pytest.mark.parametrize("specification", ["10-", "10-20", "-0"])
+@pytest.mark.parametrize("specification", ["10-", "10-20", "-0", f"{2**63}-", f"{2**70}-{2**71}"])
 def test_unsatisfiable_range(cluster, object_url, specification):
     response = SignedRequest(cluster, "GET", object_url, {"Range": f"bytes={specification}"}).send()
     assert get_error(response) == (416, "InvalidRange")
     assert response.headers["Content-Range"] == "bytes */10"
 
 
-@pytest.mark.parametrize("header", ["bytes=5-2", "bytes=0-1,4-5", "lines=1-2", "bytes=", "0-1"])
+@pytest.mark.parametrize(
+    "header", ["bytes=5-2", "bytes=0-1,4-5", "lines=1-2", "bytes=", "bytes=-", "bytes=+1-2", "0-1"]
+)
 def test_malformed_or_multiple_range_is_ignored(client, bucket, header):
     assert read_object(client, bucket, "key", Range=header) == DATA
     for operation in (client.get_object, client.head_object):

@@ -13,6 +13,7 @@ use s3s::header::{X_AMZ_CHECKSUM_MODE, X_AMZ_MP_PARTS_COUNT};
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result, dto, s3_error};
 
 use super::attributes::{build_object_headers, insert_header, select_user_metadata};
+use super::byte_range::parse_byte_range;
 use super::checksum::insert_object_checksum;
 use super::conditions::{check_preconditions, is_not_modified, is_range_applicable};
 use super::error::{ErrorDetails, MapS3Error, create_custom_error};
@@ -30,11 +31,10 @@ pub(super) async fn get_object(
     let start_time = Instant::now();
     let manifest = require_manifest(gateway, &input.bucket, &input.key).await?;
     (gateway.reader().metrics().manifest_latencies).observe(start_time.elapsed().as_secs_f64());
-    let (range, mut headers) =
-        prepare_response(&request, &manifest, input.range, input.part_number)?;
+    let (range, mut headers) = prepare_response(&request, &manifest, input.part_number)?;
     let metadata = Some(select_user_metadata(&manifest, &mut headers));
 
-    let range_end = match input.range {
+    let range_end = match parse_byte_range(&request.headers) {
         Some(dto::Range::Int { last: None, .. }) => RangeEnd::Open,
         _ => RangeEnd::Closed,
     };
@@ -67,7 +67,7 @@ pub(super) async fn head_object(
 ) -> S3Result<S3Response<dto::HeadObjectOutput>> {
     let input = &request.input;
     let manifest = require_manifest(gateway, &input.bucket, &input.key).await?;
-    let (_, mut headers) = prepare_response(&request, &manifest, input.range, input.part_number)?;
+    let (_, mut headers) = prepare_response(&request, &manifest, input.part_number)?;
     let output = dto::HeadObjectOutput {
         metadata: Some(select_user_metadata(&manifest, &mut headers)),
         ..Default::default()
@@ -83,7 +83,6 @@ pub(super) fn is_multipart(manifest: &Manifest) -> bool {
 fn prepare_response<T>(
     request: &S3Request<T>,
     manifest: &Manifest,
-    range: Option<dto::Range>,
     part_number: Option<i32>,
 ) -> S3Result<(Range<u64>, HeaderMap)> {
     check_version(find_parameter(&request.uri, "versionId").as_deref())?;
@@ -95,7 +94,8 @@ fn prepare_response<T>(
         return Err(error);
     }
 
-    let range = range.filter(|_| is_range_applicable(&request.headers, manifest));
+    let range = parse_byte_range(&request.headers)
+        .filter(|_| is_range_applicable(&request.headers, manifest));
     let selection = select_bytes(manifest, range, part_number)?;
     if let Some(range) = &selection {
         let content_range = format!("bytes {}-{}/{}", range.start, range.end - 1, manifest.size);

@@ -8,6 +8,7 @@ mod attributes;
 pub(crate) mod auth;
 mod body;
 mod bucket;
+mod byte_range;
 mod checksum;
 mod completion;
 mod conditions;

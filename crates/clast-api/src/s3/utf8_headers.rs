@@ -1,6 +1,6 @@
 //! Requests with a valid header that s3s 0.14 refuses to parse: UTF-8 in a stored header, a list in
-//! several lines, or a date in another form than the preferred one. A `Range` that is not a single byte
-//! range takes the same path, because RFC 9110 has it ignored.
+//! several lines, or a date in another form than the preferred one. A `Range` that s3s refuses takes the
+//! same path, because RFC 9110 has it served or ignored.
 //!
 //! s3s verifies the signature of such a header first, and no hook can change a request between those
 //! steps. So a custom route takes the verified request, and passes it without its signature and those
@@ -51,10 +51,10 @@ fn list_refused_headers(headers: &HeaderMap) -> impl Iterator<Item = &'static st
     (STORED_HEADERS.into_iter().filter(has_utf8))
         .chain(LIST_HEADERS.into_iter().filter(is_repeated))
         .chain(DATE_HEADERS.into_iter().filter(has_other_date))
-        .chain(has_ignored_range(headers).then_some("range"))
+        .chain(has_refused_range(headers).then_some("range"))
 }
 
-fn has_ignored_range(headers: &HeaderMap) -> bool {
+fn has_refused_range(headers: &HeaderMap) -> bool {
     let mut values = headers.get_all(RANGE).iter();
     values.next().is_some_and(|value| {
         values.next().is_some() || !value.to_str().is_ok_and(|text| Range::parse(text).is_ok())
