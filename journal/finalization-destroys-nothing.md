@@ -26,4 +26,15 @@ The space of a finalized volume is never freed, nor are the marked ranges and re
 
 A recovery from a survivor that lacks the field makes the volume wait again. The harness and the simulation therefore repeat the finalizations of earlier rounds, as an operator would.
 
-The tests are in `crates/clast/tests/cluster/recovery/finalization.rs`, and `test_finalization_keeps_a_tail_whose_holders_return`.
+## Volumes without a trace
+
+A recovery of `cluster` cannot see a volume whose holders are all absent and in no table. No volume is then unreconciled, so `release-unreferenced` and revisions freed chunks to which its keys refer.
+No check can find such nodes either, so every recovery of `cluster` now has the effect of a finalization: nothing decodable is freed for lack of a reference below the first volume ID of its epoch.
+That needs no stored field. `--ignore-absent-nodes` was the operator's word against the same risk, and now frees only what no file can decode.
+
+The cost is the orphans and replaced chunks of the earlier volumes. The first version decided "decodable" from the entry, and so kept a range that the lost history had released, with its sealed
+volume and six retained files: the entry listed the files of absent holders for it. The release now audits the slots and the retained files there.
+
+A backup that includes the data directories of all running nodes is byte for byte an earlier state of the cluster. No rule can tell it from one.
+
+The tests are in `range_is_kept_for_a_key_in_a_volume_of_which_the_recovery_found_no_trace`, `crates/clast/tests/cluster/recovery/finalization.rs`, and `test_finalization_keeps_a_tail_whose_holders_return`.

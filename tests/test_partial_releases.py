@@ -46,7 +46,9 @@ def test_no_slot_lacks_a_record_that_the_verdict_counts(start_small_cluster, tmp
         assert cluster.get_report("volume", "show", "1")["unreferenced"] == released
         wait_until(
             lambda: cluster.run_command("volume", "release-unreferenced", "1").returncode == 0,
-            "the release is repeated",
+            "the command succeeds",
         )
-        assert cluster.get_report("volume", "show", "1")["released"] == released
+        # The other holders can decode the range, so a key of the lost history could need it.
+        volume = cluster.get_report("volume", "show", "1")
+        assert (volume["unreferenced"], volume["released"]) == (released, [])
         assert read_object(cluster.create_client(), "archive", "key") == data

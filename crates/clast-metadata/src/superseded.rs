@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use clast_codec::Matrix;
+use clast_planner::epochs::VOLUME_IDS_PER_EPOCH;
 use clast_planner::{Generation, NodeId, SlotFileId, VolumeId};
 
 use crate::ClusterView;
@@ -64,11 +65,13 @@ impl ClusterView {
                 || slot.is_none_or(|slot| slot.is_intact() && slot.is_available(self.topology())))
     }
 
-    /// Returns the lowest volume ID to which no key can refer that may return with written-off files.
+    /// Returns the lowest volume ID to which no key can refer that may return with written-off files,
+    /// or with a volume of which a recovery found no trace. Nothing can rule out such a volume.
     pub fn find_min_releasable_volume(&self) -> VolumeId {
+        let recovery_epoch = u64::from(self.next_generation().get_recovery_epoch());
         let volumes = self.volumes().filter(|volume| volume.is_unreconciled());
         let ids = volumes.filter_map(|volume| Some(volume.finalization?.next_volume));
-        ids.max().unwrap_or_default()
+        ids.fold(VolumeId(recovery_epoch * VOLUME_IDS_PER_EPOCH), Ord::max)
     }
 
     /// Returns what has been superseded since `older`.

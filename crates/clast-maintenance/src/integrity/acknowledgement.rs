@@ -177,7 +177,7 @@ pub(super) async fn expire_acknowledgements(cluster: Arc<ClusterHandle>) {
             }
             let current = view.get_acknowledged_loss(id);
             let mut ranges = VolumeLoss::new(cluster.profile, &view, id).acknowledged;
-            // For the marked ranges that a finalization keeps, the acknowledgement replaces the release.
+            // For the marked ranges that are kept for returning keys, the acknowledgement replaces the release.
             if let Some(volume) = view.get_volume(id).filter(|_| id < min_releasable_volume) {
                 ranges = find_all_undecodable_ranges(cluster.profile, view.topology(), volume)
                     .intersection(&current.ranges);

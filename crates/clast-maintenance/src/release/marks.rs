@@ -72,16 +72,22 @@ pub(super) fn find_releasable_ranges(
     if volume.is_unreconciled() || !volume.salvaged_files.is_empty() {
         return RangeSet::default();
     }
-    let holes = find_unreferenced_holes(profile, volume);
-    (volume.retained_files.iter()).fold(holes, |holes, file| holes.difference(&file.ranges))
+    let mut volume = volume.clone();
+    for file in &volume.retained_files {
+        let damaged = &mut volume.slots[file.slot.as_usize()].damaged;
+        *damaged = damaged.difference(&file.ranges);
+    }
+    find_unreferenced_holes(profile, &volume)
 }
 
-/// Returns the status notice about the marked ranges that can be released, if there are any.
+/// Returns the status notice about the marked ranges that may be released, if there are any.
 pub fn describe_marked_volumes(profile: Profile, view: &ClusterView) -> Option<String> {
     let min_volume = view.find_min_releasable_volume();
     let volumes = view.volumes().filter(|volume| {
         !volume.unreferenced.is_empty()
-            && !find_releasable_ranges(profile, min_volume, volume).is_empty()
+            && (volume.id >= min_volume
+                // Only the release finds out whether retained files can decode these.
+                || !(volume.is_unreconciled() || find_unreferenced_holes(profile, volume).is_empty()))
     });
     let ids = format_names(&Vec::from_iter(volumes.map(|volume| volume.id.to_string())))?;
     Some(format!(
@@ -150,7 +156,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn volume_that_precedes_a_finalization_releases_only_what_no_file_can_decode() {
+    fn volume_below_the_minimum_releases_only_what_no_file_can_decode() {
         let profile = Profile::SMALL;
         let matrix = clast_codec::draw_certified_matrix(profile.group_layout(), &mut rand::rng());
         let slot = Slot {
@@ -161,12 +167,12 @@ mod tests {
         let mut volume = Volume {
             committed_length: 40,
             unreferenced: vec![(0, 30)].into(),
-            retained_files: vec![RetainedFile {
-                slot: SlotIndex(0),
+            retained_files: Vec::from_iter((0..9).map(|index| RetainedFile {
+                slot: SlotIndex(index),
                 node: NodeId(2),
                 generation: Generation(1),
-                ranges: vec![(20, 30)].into(),
-            }],
+                ranges: vec![(if index == 0 { 10 } else { 20 }, 30)].into(),
+            })),
             ..Volume::new(VolumeId(5), Arc::new(matrix), slots)
         };
         let find_ranges =

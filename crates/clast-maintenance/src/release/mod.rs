@@ -6,12 +6,14 @@
 //! `deallocation` sends the requests to the holders.
 //!
 //! A range to which nothing only *seems* to refer is not freed (I10). `references` searches the catalog,
-//! `marks` records the result, and `unreferenced` frees marked ranges at an operator's request.
+//! `marks` records the result, and `unreferenced` frees marked ranges at an operator's request, after `holes` has
+//! audited those that a returning key could need.
 //! `orphans` starts a search when a gateway's session ends.
 
 mod deallocation;
 mod drain;
 mod expiry;
+mod holes;
 mod marks;
 mod orphans;
 mod references;

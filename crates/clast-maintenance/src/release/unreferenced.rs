@@ -12,6 +12,7 @@ use clast_runtime::names::format_names;
 use serde::{Deserialize, Serialize};
 
 use super::deallocation::deallocate_ranges;
+use super::holes::add_audited_holes;
 use super::marks::{find_releasable_ranges, verify_marks};
 use super::references::{find_marked_replacements, replace_manifest_copies};
 
@@ -19,7 +20,8 @@ use super::references::{find_marked_replacements, replace_manifest_copies};
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ReleaseRequest {
-    /// Confirms that the metadata is not from a backup, although the reachable slot files cannot show that.
+    /// If the reachable slot files cannot rule out metadata from a backup, releases the ranges that
+    /// no file can decode instead of failing.
     #[serde(default)]
     pub ignore_absent_nodes: bool,
 }
@@ -34,7 +36,7 @@ pub enum ReleaseError {
     UnreconciledVolumes(String),
     /// The metadata may be older than the slot files.
     #[error(
-        "refused, because metadata from a backup would lack keys that refer to the ranges, and {0}; start or remove the absent nodes, or add --ignore-absent-nodes if no backup was restored"
+        "refused, because metadata from a backup would lack keys that refer to the ranges, and {0}; start or remove the absent nodes, or add --ignore-absent-nodes to release only the undecodable ranges"
     )]
     UncheckedHistory(String),
     /// The search does not apply to the current entry.
@@ -57,7 +59,7 @@ pub struct RangeReleaser {
 
 impl RangeReleaser {
     /// Releases the marked ranges of volume `id` in which a new search finds no reference, and clears
-    /// the mark of the others. It keeps those that written-off files may need, and only acknowledges
+    /// the mark of the others. It keeps those that returning keys may need, and only acknowledges
     /// their loss if they are undecodable.
     pub async fn release_unreferenced_ranges(
         &self,
@@ -67,11 +69,12 @@ impl RangeReleaser {
         let (cluster, metadata) = (&self.cluster, &self.cluster.metadata);
         self.history.confirm_history().await?;
         self.require_reconciled_volumes().await?;
-        if !request.ignore_absent_nodes
-            && let Some(reason) = self.history.describe_unchecked_files().await
-        {
-            return Err(ReleaseError::UncheckedHistory(reason));
-        }
+        let may_lack_keys = match self.history.describe_unchecked_files().await {
+            Some(reason) if !request.ignore_absent_nodes => {
+                return Err(ReleaseError::UncheckedHistory(reason));
+            }
+            reason => reason.is_some(),
+        };
         self.history.check_history()?;
         let volume = loop {
             let view = self.require_reconciled_volumes().await?;
@@ -84,9 +87,17 @@ impl RangeReleaser {
                 continue;
             }
             let min_volume = view.find_min_releasable_volume();
-            let releasable = find_releasable_ranges(cluster.profile, min_volume, &volume);
+            let mut audited = volume.clone();
+            if (may_lack_keys || id < min_volume) && !volume.is_unreconciled() {
+                let marks = &volume.unreferenced;
+                audited = add_audited_holes(cluster, view.topology(), &volume, marks).await;
+            }
+            let mut releasable = find_releasable_ranges(cluster.profile, min_volume, &audited);
             let kept = volume.unreferenced.difference(&releasable);
             self.acknowledge_kept_ranges(&view, &volume, &kept).await?;
+            if may_lack_keys {
+                releasable = find_releasable_ranges(cluster.profile, VolumeId(u64::MAX), &audited);
+            }
             if releasable.is_empty() {
                 return Ok(());
             }

@@ -50,7 +50,7 @@ pub enum VolumeCommand {
         /// Select every volume that has such ranges
         #[arg(long, conflicts_with = "id")]
         all: bool,
-        /// Confirm that the metadata is not from a backup, although too many nodes are absent to check that
+        /// If too many nodes are absent to rule out metadata from a backup, free only the undecodable ranges
         #[arg(long)]
         ignore_absent_nodes: bool,
         #[command(flatten)]

@@ -4,7 +4,7 @@ use clast_gateway::status::VolumeReport;
 use clast_metadata::{MetadataError, Rejection};
 use clast_planner::{RangeSet, VolumeId};
 
-use super::histories::{RaftBackup, connect_as_gateway};
+use super::histories::{RaftBackup, connect_as_gateway, lose_metadata};
 use super::returning_holders::{accept_data_loss, wait_for_verdict};
 use super::*;
 use crate::slot_files::{get_slot_path, read_records};
@@ -84,6 +84,63 @@ async fn volume_with_a_missed_release_stays_unreconciled_until_its_holders_retur
     let volume = fetch_volume(&cluster, id).await;
     assert_eq!((volume.unreferenced, volume.released), (vec![], released));
     verify_objects(&cluster, BUCKET, 0..6).await;
+}
+
+/// The hidden slot files stand for holders that are absent and in no node table.
+#[tokio::test]
+async fn range_is_kept_for_a_key_in_a_volume_of_which_the_recovery_found_no_trace() {
+    let options = ["--volume-size=1MiB", "--max-active-volumes=1"];
+    let cluster = start_cluster(&[&OPTIONS[..], &options].concat()).await;
+    let (client, nodes) = (cluster.create_client(0), list_running_nodes(&cluster));
+    let content = Content::new(99).generate_bytes(20 << 20);
+    (client.put_object(BUCKET, "large", content.clone()).await).unwrap();
+    let (_, _, metadata) = connect_as_gateway(&cluster, "node-0");
+    let manifest = metadata.get_manifest(BUCKET, "large").await.unwrap();
+    let state = metadata.get_key_state(manifest.unwrap().get_name()).await;
+    let state = state.unwrap().unwrap();
+    let hidden_volume = state.copy_chunks[0].address.volume;
+    let mut chunks = state.manifest.iter_chunks();
+    let chunk = (chunks.find(|chunk| chunk.address.volume != hidden_volume)).unwrap();
+
+    lose_metadata(&cluster, &["identity.toml", "history"]);
+    let mut paths = Vec::new();
+    for node in &nodes {
+        let directory = cluster.get_data_directory(node);
+        for entry in fs::read_dir(directory.join("volumes")).unwrap().flatten() {
+            let name = entry.file_name().into_string().unwrap();
+            if name.starts_with(&format!("{hidden_volume}-")) {
+                paths.push((entry.path(), cluster.directory().join(name)));
+            }
+        }
+    }
+    (paths.iter()).for_each(|(path, hidden_path)| fs::rename(path, hidden_path).unwrap());
+    let report = accept_data_loss(&cluster, &nodes).await;
+    assert_eq!(report["unreconciled_volumes"], json!([]), "{report}");
+    cluster.run_dev("start", &["gateway-0"]);
+
+    let (_, _, metadata) = connect_as_gateway(&cluster, "node-0");
+    let range = clast_stripes::read::get_record_range(clast_codec::Profile::SMALL, &chunk);
+    wait_until("the release of the marked chunk has ended", async || {
+        let volume = metadata.get_volume(chunk.address.volume).await.unwrap();
+        let ranges = RangeSet::from_iter([range.clone()]);
+        let release = ["volume", "release-unreferenced", "--all"];
+        (metadata.set_unreferenced_marks(&volume, ranges, true).await).is_ok()
+            && cluster.try_command(&release).status.success()
+    })
+    .await;
+    let volume = fetch_volume(&cluster, chunk.address.volume.0).await;
+    assert_eq!(
+        (volume.unreferenced, volume.released),
+        (vec![range], vec![])
+    );
+
+    cluster.run_dev("kill", &nodes);
+    (paths.iter()).for_each(|(path, hidden_path)| fs::rename(hidden_path, path).unwrap());
+    cluster.run_dev("start", &nodes);
+    wait_until("the key has returned", async || {
+        (client.get_object(BUCKET, "large").await).is_ok_and(|bytes| bytes == content)
+    })
+    .await;
 }
 
 #[tokio::test]
