@@ -167,7 +167,7 @@ impl fmt::Debug for Authority {
     }
 }
 
-/// Every process may be a TLS client, and only a node may be a server.
+/// Every process may be a TLS client, and only a node is accepted where a node is expected as the server.
 fn build_template(identity: &Identity) -> Result<CertificateParams, rcgen::Error> {
     let mut template = CertificateParams::default();
     template

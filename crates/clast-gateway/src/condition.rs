@@ -1,6 +1,7 @@
 //! Observes what this gateway reports to the others with each renewal of its lease.
 
 use std::collections::{BTreeMap, HashMap};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use clast_metadata::{ClusterView, GatewayCondition};
@@ -27,6 +28,7 @@ impl ConditionObserver {
         view: &ClusterView,
         gateway: GatewayId,
         objects: &Objects,
+        cache_address: Option<SocketAddr>,
     ) -> GatewayCondition {
         let ages = &mut *self.suspicion_ages.lock();
         *ages = (view.topology().nodes())
@@ -40,6 +42,7 @@ impl ConditionObserver {
                 .count(),
             query_errors: self.query_errors.lock().clone(),
             has_repeated_rewrites: objects.has_repeated_rewrites(),
+            cache_address,
         }
     }
 

@@ -25,6 +25,9 @@ pub struct GatewayConfig {
     pub transport: TransportConfig,
     /// The capacity of the data cache in bytes. Zero disables the cache.
     pub cache_size: u64,
+    /// Where other gateways reach that cache, if it is shared. An unspecified IP address stands for the
+    /// one from which the gateway reaches the nodes.
+    pub cache_listen: Option<SocketAddr>,
     /// The data cache on a local disk, if there is one.
     pub disk_cache: Option<DiskCacheConfig>,
     /// The bytes that reads in progress may hold. The default depends on the number of threads.
@@ -54,7 +57,7 @@ pub struct GatewayConfig {
 }
 
 impl GatewayConfig {
-    /// Returns the production defaults.
+    /// Returns the production defaults, but opens no socket for the cache.
     pub fn new(bundle: Bundle, seeds: Vec<SocketAddr>) -> Self {
         Self {
             bundle,
@@ -62,6 +65,7 @@ impl GatewayConfig {
             peer_cache: None,
             transport: TransportConfig::default(),
             cache_size: 1 << 30,
+            cache_listen: None,
             disk_cache: None,
             read_memory: None,
             write_memory: 576 << 20,
@@ -78,10 +82,11 @@ impl GatewayConfig {
         }
     }
 
-    pub(crate) fn get_read_config(&self) -> ReadConfig {
+    pub(crate) fn get_read_config(&self, is_cache_shared: bool) -> ReadConfig {
         ReadConfig {
             cache_size: self.cache_size,
             disk_cache: self.disk_cache.clone(),
+            shared_cache_transport: is_cache_shared.then_some(self.transport),
             read_memory: self.read_memory,
         }
     }

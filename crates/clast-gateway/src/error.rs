@@ -7,6 +7,14 @@ use clast_runtime::cluster::ConnectError;
 /// The reason why a gateway cannot start.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
+    /// The socket of the shared cache cannot be opened.
+    #[error("cannot listen on cache_listen {address}: {error}")]
+    CacheListen {
+        /// The configured address.
+        address: std::net::SocketAddr,
+        /// The cause.
+        error: std::io::Error,
+    },
     /// The bundle is unusable, or the cluster rejected it.
     #[error(transparent)]
     Connect(#[from] ConnectError),

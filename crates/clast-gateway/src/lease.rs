@@ -5,6 +5,7 @@
 //! nothing: the observer's own renewals do not advance either.
 
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use clast_metadata::{GatewayRecord, MetadataError, Rejection};
 use clast_objects::Objects;
 use clast_planner::{GatewayId, GatewaySession};
+use clast_rpc::FormatVersion;
 use clast_runtime::cluster::{ClusterHandle, wait_for_view};
 use clast_runtime::worker::TaskGroup;
 
@@ -28,6 +30,7 @@ const ROLLBACK_CAUSE: &str = "a rollback of the metadata";
 pub(crate) struct LeaseKeeper {
     pub cluster: Arc<ClusterHandle>,
     pub objects: Objects,
+    pub cache_address: Option<SocketAddr>,
     pub tasks: TaskGroup,
     pub needs_restart: Arc<AtomicBool>,
 }
@@ -60,6 +63,9 @@ impl LeaseKeeper {
                 &self.cluster.get_view(),
                 session.gateway,
                 &self.objects,
+                (self.cache_address).filter(|_| {
+                    self.cluster.rpc.get_active_format() >= FormatVersion::SHARED_CACHE
+                }),
             );
             match self.cluster.metadata.renew_lease(session, condition).await {
                 Ok(()) if is_removed(&self.cluster) => {
@@ -127,7 +133,7 @@ pub(crate) async fn release_lease(cluster: &ClusterHandle) -> Result<bool, Metad
 }
 
 /// Returns the entry that follows a renewal of `record`, or `None` after `RENEWAL_TIMEOUT`.
-/// Gateways have no RPC listener, so this is how one probes another.
+/// This is how one gateway probes another, whose cache may be off or unreachable.
 pub(crate) async fn wait_for_renewal(
     cluster: &ClusterHandle,
     record: &GatewayRecord,

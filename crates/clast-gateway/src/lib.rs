@@ -7,6 +7,7 @@ mod access_keys;
 pub mod activation;
 mod bucket_name;
 mod buckets;
+mod cache_listener;
 mod condition;
 mod config;
 mod connections;

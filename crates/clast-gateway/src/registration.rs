@@ -9,6 +9,7 @@ use clast_runtime::cluster::{ClusterHandle, retry_while_unavailable};
 
 use crate::access_keys::install_initial_key;
 use crate::activation::activate_if_new;
+use crate::cache_listener::CacheListener;
 use crate::config::GatewayConfig;
 use crate::error::StartError;
 use crate::gateway::Gateway;
@@ -23,6 +24,7 @@ pub struct UnregisteredGateway {
     config: GatewayConfig,
     cluster: ClusterHandle,
     session_lock: Option<SessionLock>,
+    cache_listener: Option<CacheListener>,
     previous_session: GatewaySession,
 }
 
@@ -58,6 +60,7 @@ impl UnregisteredGateway {
             return Err(StartError::AlreadyRunning { name });
         }
         Ok(Self {
+            cache_listener: CacheListener::bind(&config, &view)?,
             config,
             cluster,
             session_lock,
@@ -96,6 +99,7 @@ impl UnregisteredGateway {
             initial_view,
             Arc::new(access_clock),
             self.session_lock,
+            self.cache_listener,
         )))
     }
 }

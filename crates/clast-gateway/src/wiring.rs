@@ -27,6 +27,7 @@ use prometheus_client::registry::Registry;
 use crate::access_keys::AccessKeys;
 use crate::activation::{FormatCommands, activate_when_supported};
 use crate::buckets::Buckets;
+use crate::cache_listener::CacheListener;
 use crate::config::GatewayConfig;
 use crate::connections::maintain_connections;
 use crate::gateway::Gateway;
@@ -43,6 +44,7 @@ pub(crate) fn start_gateway(
     initial_view: Arc<ClusterView>,
     access_clock: Arc<AccessClock>,
     session_lock: Option<SessionLock>,
+    cache_listener: Option<CacheListener>,
 ) -> Gateway {
     let (tasks, history) = (TaskGroup::default(), access_clock.history.clone());
     let mut registry = Registry::with_prefix("clast");
@@ -57,12 +59,25 @@ pub(crate) fn start_gateway(
     // The data path.
     let reader = Reader::new(
         cluster.clone(),
-        &config.get_read_config(),
+        &config.get_read_config(cache_listener.is_some()),
         peer_health.clone(),
         damage_reporter.clone(),
         &tasks,
         &mut registry,
     );
+    let cache_address = cache_listener.as_ref().map(|listener| listener.address);
+    if let Some((CacheListener { listener, .. }, router)) =
+        cache_listener.zip(reader.create_cache_router())
+    {
+        let (bundle, shutdown) = (cluster.bundle.clone(), Default::default());
+        tasks.spawn(clast_rpc::serve(
+            listener,
+            bundle,
+            config.transport,
+            router,
+            shutdown,
+        ));
+    }
     let opener = Opener::new(
         cluster.clone(),
         &config.get_write_config(),
@@ -153,6 +168,7 @@ pub(crate) fn start_gateway(
     let lease_keeper = LeaseKeeper {
         cluster: cluster.clone(),
         objects: objects.clone(),
+        cache_address,
         tasks: tasks.clone(),
         needs_restart: Arc::clone(&needs_restart),
     };

@@ -22,6 +22,14 @@ fn compute_score(key: u64, gateway: GatewayId) -> [u8; 32] {
     blake3::hash(&input.to_be_bytes()).into()
 }
 
+/// Returns a score for the path of each read. `key` must be a hash. This is SplitMix64.
+pub fn compute_fast_score(key: u64, gateway: GatewayId) -> u64 {
+    let mut score = key.wrapping_add(u64::from(gateway.0).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    score = (score ^ score >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    score = (score ^ score >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    score ^ score >> 31
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

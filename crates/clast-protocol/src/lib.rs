@@ -4,6 +4,7 @@
 //! not addressable.
 
 /// Implements [`clast_rpc::Method`] for a request type that one role may send.
+#[macro_export]
 macro_rules! define_method {
     ($request:ty => Result<$response:ty, $error:ty>,
      id: $id:literal, lane: $lane:ident, caller: $role:ident, cancellable: $cancellable:literal) => {

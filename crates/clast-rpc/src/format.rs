@@ -73,6 +73,8 @@ impl FormatVersion {
     pub const NAMED_DISKS: Self = Self(22);
     /// Volumes with the grid layout, and the setting `layout`.
     pub const GRID_LAYOUT: Self = Self(23);
+    /// Gateways publish the addresses of their caches, and call each other there.
+    pub const SHARED_CACHE: Self = Self(24);
     /// The drain of single disks, their block devices, and the records of drains and removals.
     pub const DISK_DRAINS: Self = Self(25);
 

@@ -26,7 +26,8 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::{
-    ActiveFormat, Certificate, FormatVersion, RevocationList,
+    ActiveFormat, Certificate, FormatVersion, RevocationList, Role,
+    gateway_verifier::GatewayVerifier,
     link::Link,
     socket::{EncryptedStream, Socket, configure_socket},
 };
@@ -97,6 +98,7 @@ impl Protocol {
 /// One process's TLS configuration for both directions.
 pub(crate) struct TlsEndpoint {
     client: ClientConfig,
+    gateway_verifier: Arc<GatewayVerifier>,
     server: ServerConfig,
     pub revocations: RevocationList,
     pub format: Arc<ActiveFormat>,
@@ -128,12 +130,13 @@ impl TlsEndpoint {
             .map_err(|error| rustls::Error::General(error.to_string()))?;
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(verifier)
+            .with_client_cert_verifier(verifier.clone())
             .with_single_cert(vec![certificate], key)?;
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
         Ok(Self {
             client,
+            gateway_verifier: Arc::new(GatewayVerifier(verifier)),
             server,
             revocations,
             format: Arc::new(format),
@@ -182,15 +185,19 @@ impl TlsEndpoint {
         Ok(Link::new(socket, protocol.version, self.format.clone()))
     }
 
-    /// Runs the client side. The server must be a node, named `expected_name` if that is given.
+    /// Runs the client side. The server must have `server_role`, and be named `expected_name` if that is given.
     pub async fn initiate_handshake(
         &self,
         stream: TcpStream,
         config: TransportConfig,
+        server_role: Role,
         expected_name: Option<&str>,
     ) -> io::Result<(Certificate, Link)> {
         configure_socket(&stream)?;
         let mut client = self.client.clone();
+        if server_role == Role::Gateway {
+            (client.dangerous()).set_certificate_verifier(self.gateway_verifier.clone());
+        }
         let allows_plain = config.allows_plain(&stream)?;
         client.alpn_protocols = Protocol::list_names(allows_plain);
         let stream = buffer_input(stream, allows_plain);

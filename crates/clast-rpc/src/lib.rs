@@ -17,6 +17,7 @@ mod error;
 mod faults;
 mod format;
 mod frame;
+mod gateway_verifier;
 mod handshake;
 mod link;
 mod method;

@@ -112,6 +112,7 @@ impl Command for RenewLease {
     fn get_required_format(&self) -> FormatVersion {
         match &self.condition {
             None => FormatVersion::V1,
+            Some(condition) if condition.cache_address.is_some() => FormatVersion::SHARED_CACHE,
             Some(condition) if condition.has_repeated_rewrites => FormatVersion::V18,
             Some(_) => FormatVersion::V16,
         }

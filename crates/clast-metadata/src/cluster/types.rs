@@ -149,6 +149,11 @@ pub struct GatewayCondition {
     /// Whether a write needs its holders to stop restarting. Absent before format 18.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_repeated_rewrites: bool,
+    /// Where other gateways reach its cache. Absent before [`FormatVersion::SHARED_CACHE`].
+    ///
+    /// [`FormatVersion::SHARED_CACHE`]: clast_rpc::FormatVersion::SHARED_CACHE
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cache_address: Option<std::net::SocketAddr>,
 }
 
 impl GatewayRecord {

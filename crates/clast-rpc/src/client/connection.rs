@@ -189,9 +189,14 @@ async fn open_link(
             _ => TransportError::Connect(format!("{peer}: {error}")),
         })?;
     let tls = endpoint.bundle.tls_endpoint();
-    tls.initiate_handshake(stream, endpoint.config, peer.name.as_deref())
-        .await
-        .map_err(|error| TransportError::Handshake(format!("{peer}: {error}")))
+    tls.initiate_handshake(
+        stream,
+        endpoint.config,
+        endpoint.server_role,
+        peer.name.as_deref(),
+    )
+    .await
+    .map_err(|error| TransportError::Handshake(format!("{peer}: {error}")))
 }
 
 /// An entry in the call table. Dropping it before the response cancels the call.

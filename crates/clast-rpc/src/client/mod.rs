@@ -24,7 +24,7 @@ use self::connection::Connection;
 #[cfg(feature = "fault-injection")]
 use crate::simulation;
 use crate::{
-    Bundle, CallError, FormatVersion, Identity, Lane, Method, Payload, TransportConfig,
+    Bundle, CallError, FormatVersion, Identity, Lane, Method, Payload, Role, TransportConfig,
     TransportError,
     encoding::{DecodeError, decode, encode},
     frame::{FrameKind, IncomingFrame, OutgoingFrame},
@@ -113,6 +113,7 @@ type Pool = HashMap<(Peer, Lane), PoolEntry>;
 struct Endpoint {
     bundle: Bundle,
     config: TransportConfig,
+    server_role: Role,
     sent_bytes: AtomicU64,
     received_bytes: AtomicU64,
 }
@@ -125,9 +126,19 @@ struct PoolEntry {
 impl Client {
     /// Returns a client that authenticates with `bundle`.
     pub fn new(bundle: &Bundle, config: TransportConfig) -> Self {
+        Self::for_role(bundle, config, Role::Node)
+    }
+
+    /// Returns a client whose peers are gateways instead of nodes.
+    pub fn for_gateways(bundle: &Bundle, config: TransportConfig) -> Self {
+        Self::for_role(bundle, config, Role::Gateway)
+    }
+
+    fn for_role(bundle: &Bundle, config: TransportConfig, server_role: Role) -> Self {
         let endpoint = Endpoint {
             bundle: bundle.clone(),
             config,
+            server_role,
             sent_bytes: AtomicU64::new(0),
             received_bytes: AtomicU64::new(0),
         };

@@ -87,6 +87,38 @@ async fn client_checks_the_name_cluster_and_role_of_the_server() {
 }
 
 #[tokio::test]
+async fn client_of_gateways_accepts_only_the_named_gateway_of_its_cluster() {
+    let mut fixture = Fixture::start(PLAIN, PLAIN).await;
+    let issue = |role, name| fixture.authority.issue(role, name, "site-0").unwrap();
+    let foreign = generate_authority().issue(Role::Gateway, "owner", "site-0");
+    let cases = [
+        (issue(Role::Gateway, "owner"), None),
+        (issue(Role::Gateway, "other"), Some("expected owner")),
+        (issue(Role::Node, "owner"), Some("InvalidPurpose")),
+        (foreign.unwrap(), Some("UnknownIssuer")),
+    ];
+    fixture.client = Client::for_gateways(&issue(Role::Gateway, "caller"), PLAIN);
+    for (bundle, expected_error) in cases {
+        let (listener, address) = bind_listener().await;
+        tokio::spawn(serve(
+            listener,
+            bundle,
+            PLAIN,
+            Router::new(),
+            Default::default(),
+        ));
+        fixture.peer = Peer::new("owner", address);
+        match expected_error {
+            Some(expected) => assert_handshake_fails(&fixture, expected).await,
+            None => {
+                let error = fixture.send_request(Request::Echo, b"").await.unwrap_err();
+                assert_rejected(error, "unknown method");
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_node_may_not_call_a_gateway_method() {
     let mut fixture = Fixture::start(PLAIN, PLAIN).await;
     let node = fixture

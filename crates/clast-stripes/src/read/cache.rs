@@ -14,7 +14,6 @@ use std::{collections::HashMap, sync::Arc};
 
 use clast_buffer::Buffer;
 use clast_codec::Hash;
-use clast_planner::stripe::MAX_DEPTH;
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared, WeakShared, try_join_all},
@@ -24,24 +23,38 @@ use parking_lot::Mutex;
 use self::frequency::FrequencyCache;
 use super::{
     ReadError,
-    window::{ChunkRead, Symbol, SymbolMap, copy_symbol, iter_indices},
+    run::{RunKey, RunRead},
+    window::{ChunkRead, IndexSet, Symbol, SymbolMap, copy_symbol},
 };
 
 /// Covers the record header and padding that share a symbol's buffer.
 const RECORD_OVERHEAD: usize = 2 << 10;
 
-/// [`ChunkRead::stripe_key`] and a symbol index.
-type RunKey = (Hash, usize);
-/// Symbols with the hashes of their chunks.
-type CachedRun = Arc<[(Hash, Symbol)]>;
+/// A listing has at most this many stored runs, and this many absent ones.
+const MAX_LISTED_COUNTS: (usize, usize) = (4096, 64);
+
 type FetchFuture = BoxFuture<'static, Result<Arc<SymbolMap>, ReadError>>;
 type JoinedFetch = (Arc<[ChunkRead]>, Shared<FetchFuture>);
 
-fn compute_weight(run: &[(Hash, Symbol)]) -> u64 {
-    let lengths = run
-        .iter()
-        .map(|(_, symbol)| symbol.bytes.len() + RECORD_OVERHEAD);
-    let hash_lengths = run.iter().map(|(_, symbol)| size_of_val(&*symbol.hashes));
+/// The cached symbols of a run.
+#[derive(Default)]
+struct CachedRun {
+    chunk_set: IndexSet,
+    /// Under their keys in a [`SymbolMap`], so that a collision of run keys is harmless.
+    symbols: Vec<((Hash, usize), Symbol)>,
+    weight: u64,
+}
+
+impl CachedRun {
+    fn find_symbol(&self, key: (Hash, usize)) -> Option<&Symbol> {
+        let entry = self.symbols.iter().find(|(other, _)| *other == key);
+        entry.map(|(_, symbol)| symbol)
+    }
+}
+
+fn compute_weight(symbols: &[((Hash, usize), Symbol)]) -> u64 {
+    let lengths = (symbols.iter()).map(|(_, symbol)| symbol.bytes.len() + RECORD_OVERHEAD);
+    let hash_lengths = (symbols.iter()).map(|(_, symbol)| size_of_val(&*symbol.hashes));
     (Buffer::get_allocation_size(lengths.sum()) + hash_lengths.sum::<usize>()) as u64
 }
 
@@ -94,26 +107,8 @@ impl FetchRegistration {
     fn insert_symbols(self, symbols: SymbolMap) -> Arc<SymbolMap> {
         // The responses for merged plain stripes span several entries.
         let needs_copy = split_stripes(&self.reads).count() > 1;
-        for (stripe_key, reads) in split_stripes(&self.reads) {
-            for index in iter_indices(reads.iter().fold(0, |set, read| set | read.symbols)) {
-                let fetched = reads.iter().filter(|read| read.symbols & 1 << index != 0);
-                let mut run = Vec::from_iter(fetched.map(|read| {
-                    let mut symbol = symbols[&(read.chunk.hash, index)].clone();
-                    if needs_copy {
-                        symbol.bytes = copy_symbol(&symbol.bytes);
-                    }
-                    (read.chunk.hash, symbol)
-                }));
-                let mut runs = self.cache.runs.lock();
-                // Stripes that begin with equal chunks share an entry, which must not grow forever.
-                if let Some(cached) = runs.peek_value(&(stripe_key, index))
-                    && cached.len() + run.len() <= MAX_DEPTH
-                {
-                    run.extend_from_slice(cached);
-                }
-                let weight = compute_weight(&run);
-                runs.offer_value((stripe_key, index), run.into(), weight);
-            }
+        for run in RunRead::split_reads(&self.reads) {
+            (self.cache).offer_symbols(&run, run.select_symbols(&symbols), needs_copy);
         }
         Arc::new(symbols)
     }
@@ -128,16 +123,17 @@ impl RunCache {
     }
 
     /// Returns at least the symbols of `reads`. Calls `fetch` for those that are neither cached nor
-    /// being fetched.
+    /// being fetched. `get_weight` returns what a request adds to the score of a run.
     pub async fn get_or_fetch<F>(
         self: &Arc<Self>,
         reads: &[ChunkRead],
+        get_weight: impl Fn(RunKey) -> f64,
         fetch: impl Fn(Arc<[ChunkRead]>) -> F,
     ) -> Result<SymbolMap, ReadError>
     where
         F: Future<Output = Result<SymbolMap, ReadError>> + Send + 'static,
     {
-        let (mut symbols, fetches) = self.claim_symbols(reads.to_vec(), &fetch);
+        let (mut symbols, fetches) = self.claim_symbols(reads, get_weight, &fetch);
         let wait_for_fetch = |(other_reads, future): JoinedFetch| async move {
             match future.await {
                 Err(ReadError::Unavailable(_)) if !contains_reads(reads, &other_reads) => Ok(None),
@@ -157,25 +153,67 @@ impl RunCache {
         Ok(symbols)
     }
 
-    /// Returns the cached symbols of `reads`, and removes them from `reads`.
-    fn take_cached_symbols(&self, reads: &mut [ChunkRead]) -> SymbolMap {
+    /// Stores the `symbols` of `run` if its score allows that. Unless `needs_copy`, their buffer has nothing else.
+    pub fn offer_symbols(&self, run: &RunRead, symbols: Vec<Symbol>, needs_copy: bool) {
+        let mut runs = self.runs.lock();
+        let empty_run = CachedRun::default();
+        let cached = runs.peek_value(&run.key).unwrap_or(&empty_run);
+        let entries = run
+            .iter_symbol_keys()
+            .zip(symbols)
+            .zip(run.iter_chunk_indices());
+        let is_new = |(_, index): &(_, usize)| cached.chunk_set & 1 << index == 0;
+        let mut symbols = Vec::from_iter(entries.filter(is_new).map(|(entry, _)| entry));
+        if symbols.is_empty() {
+            return;
+        }
+        if needs_copy || symbols.len() < run.chunks.len() {
+            for (_, symbol) in &mut symbols {
+                symbol.bytes = copy_symbol(&symbol.bytes);
+            }
+        }
+        let weight = cached.weight + compute_weight(&symbols);
+        symbols.extend_from_slice(&cached.symbols);
+        let merged = CachedRun {
+            chunk_set: cached.chunk_set | run.get_chunk_set(),
+            symbols,
+            weight,
+        };
+        runs.offer_value(run.key, merged, weight);
+    }
+
+    /// Returns the symbols of `run` if all of them are cached, without counting a request.
+    pub fn peek_symbols(&self, run: &RunRead) -> Option<Vec<Symbol>> {
+        let runs = self.runs.lock();
+        let cached = runs.peek_value(&run.key)?;
+        (run.iter_symbol_keys()
+            .map(|key| cached.find_symbol(key).cloned()))
+        .collect()
+    }
+
+    /// Counts a request of another gateway for each of `keys`.
+    pub fn count_requests(&self, keys: &[RunKey]) {
+        let mut runs = self.runs.lock();
+        for &key in keys {
+            runs.request_value(key, 1.0);
+        }
+    }
+
+    /// Returns the most popular runs that are stored or deserve it, each with its stored chunks.
+    pub fn list_runs(&self) -> Vec<(RunKey, IndexSet)> {
+        let (runs, (stored_count, absent_count)) = (self.runs.lock(), MAX_LISTED_COUNTS);
+        let stored = (runs.iter_values()).map(|(key, run)| (key, run.chunk_set));
+        let absent = runs.iter_candidates().map(|key| (key, 0));
+        Vec::from_iter(stored.take(stored_count).chain(absent.take(absent_count)))
+    }
+
+    /// Counts a request for each of `requests` with its weight, and returns their cached symbols.
+    fn request_symbols(&self, requests: &[(RunRead, f64)]) -> SymbolMap {
         let (mut symbols, mut runs) = (SymbolMap::new(), self.runs.lock());
-        for reads in reads.chunk_by_mut(|left, right| left.stripe_key == right.stripe_key) {
-            for index in iter_indices(reads.iter().fold(0, |set, read| set | read.symbols)) {
-                let Some(run) = runs.request_value((reads[0].stripe_key, index)) else {
-                    continue;
-                };
-                for read in reads
-                    .iter_mut()
-                    .filter(|read| read.symbols & 1 << index != 0)
-                {
-                    if let Some((hash, symbol)) =
-                        run.iter().find(|(hash, _)| *hash == read.chunk.hash)
-                    {
-                        symbols.insert((*hash, index), symbol.clone());
-                        read.symbols &= !(1 << index);
-                    }
-                }
+        for (run, weight) in requests {
+            if let Some(cached) = runs.request_value(run.key, *weight) {
+                let find_symbol = |key| Some((key, cached.find_symbol(key)?.clone()));
+                symbols.extend(run.iter_symbol_keys().filter_map(find_symbol));
             }
         }
         symbols
@@ -184,16 +222,22 @@ impl RunCache {
     /// Returns the cached symbols, and the fetches that will supply the others.
     fn claim_symbols<F>(
         self: &Arc<Self>,
-        mut unclaimed: Vec<ChunkRead>,
+        reads: &[ChunkRead],
+        get_weight: impl Fn(RunKey) -> f64,
         fetch: impl FnOnce(Arc<[ChunkRead]>) -> F,
     ) -> (SymbolMap, Vec<JoinedFetch>)
     where
         F: Future<Output = Result<SymbolMap, ReadError>> + Send + 'static,
     {
+        let requests = Vec::from_iter(RunRead::split_reads(reads).into_iter().map(|run| {
+            let weight = get_weight(run.key);
+            (run, weight)
+        }));
         // No future may be dropped under the lock, because its registration takes the lock.
         let mut futures = HashMap::new();
         let mut fetches = self.fetches.lock();
-        let symbols = self.take_cached_symbols(&mut unclaimed);
+        let symbols = self.request_symbols(&requests);
+        let mut unclaimed = Vec::from_iter(reads.iter().map(|read| read.exclude_symbols(&symbols)));
         for read in &mut unclaimed {
             for running in fetches.get(&read.stripe_key).into_iter().flatten() {
                 let others = running
@@ -238,7 +282,7 @@ mod tests {
     use futures::poll;
 
     use super::*;
-    use crate::read::window::IndexSet;
+    use crate::read::window::iter_indices;
 
     type FetchLog = Mutex<Vec<Vec<IndexSet>>>;
 
@@ -272,7 +316,7 @@ mod tests {
             tokio::task::yield_now().map(move |()| Ok(create_symbols(&reads)))
         };
         let reads = create_reads(symbols);
-        let actual = cache.get_or_fetch(&reads, fetch).await.unwrap();
+        let actual = cache.get_or_fetch(&reads, |_| 1.0, fetch).await.unwrap();
         for (key, expected) in create_symbols(&reads) {
             assert_eq!(actual[&key], expected);
         }
@@ -306,8 +350,12 @@ mod tests {
             let fail_fetch =
                 |_| tokio::task::yield_now().map(|()| Err(ReadError::Unavailable(String::new())));
             let (failure, result) = futures::join!(
-                cache.get_or_fetch(&failing_reads, fail_fetch),
-                cache.get_or_fetch(&reads, |reads| async move { Ok(create_symbols(&reads)) }),
+                cache.get_or_fetch(&failing_reads, |_| 1.0, fail_fetch),
+                cache.get_or_fetch(
+                    &reads,
+                    |_| 1.0,
+                    |reads| async move { Ok(create_symbols(&reads)) }
+                ),
             );
             assert!(failure.is_err());
             assert_eq!(result.is_ok(), is_success_expected);
@@ -318,7 +366,7 @@ mod tests {
     async fn failed_or_cancelled_fetch_leaves_no_entry() {
         let (cache, log) = (Arc::new(RunCache::new(1)), FetchLog::default());
         let reads = create_reads([1, 0]);
-        let failure = cache.get_or_fetch(&reads, |_| async { Err(ReadError::SlowDown) });
+        let failure = cache.get_or_fetch(&reads, |_| 1.0, |_| async { Err(ReadError::SlowDown) });
         assert_eq!(failure.await, Err(ReadError::SlowDown));
         assert!(read_symbols(&cache, &log, [1, 0]).now_or_never().is_none());
         assert!(cache.fetches.lock().is_empty());

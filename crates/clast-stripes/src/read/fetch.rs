@@ -21,6 +21,7 @@ use super::disk_cache::DiskCache;
 use super::metrics::ReadMetrics;
 use super::request::RecordSource;
 use super::segment::Segment;
+use super::shared_cache::SharedCache;
 use super::shedding::CONGESTION_THRESHOLD;
 use super::window::{ChunkRead, SymbolMap, Window};
 use super::{ReadConfig, ReadError};
@@ -46,6 +47,7 @@ pub(super) struct Fetcher {
     budget: RecoveryBudget,
     cache: Option<Arc<RunCache>>,
     disk_cache: Option<Arc<DiskCache>>,
+    pub shared_cache: Option<Arc<SharedCache>>,
 }
 
 fn count_symbols(reads: &[ChunkRead]) -> u64 {
@@ -66,12 +68,21 @@ impl Fetcher {
     ) -> Self {
         let metrics = ReadMetrics::register_in(registry);
         let cache_size = config.cache_size;
+        let cache = (cache_size > 0).then(|| Arc::new(RunCache::new(cache_size)));
+        let shared_cache =
+            (cache.clone().zip(config.shared_cache_transport)).map(|(cache, transport)| {
+                let (gateway, bundle) = (cluster.session.gateway, &cluster.bundle);
+                Arc::new(SharedCache::new(
+                    gateway, bundle, transport, cache, registry,
+                ))
+            });
         Self {
             peer_health,
             damage_reporter,
             metrics,
             budget: RecoveryBudget::new(recovery_memory_limit),
-            cache: (cache_size > 0).then(|| Arc::new(RunCache::new(cache_size))),
+            cache,
+            shared_cache,
             disk_cache: config
                 .disk_cache
                 .as_ref()
@@ -136,20 +147,28 @@ impl Fetcher {
             let fetcher = self.clone();
             async move { fetcher.load_symbols(&reads, origin).await }
         };
-        cache.get_or_fetch(reads, fetch).await
+        let get_weight =
+            |key| (self.shared_cache.as_ref()).map_or(1.0, |cache| cache.get_request_weight(key));
+        cache.get_or_fetch(reads, get_weight, fetch).await
     }
 
-    /// Gets the symbols of `reads` from the disk cache, or else from the nodes.
+    /// Gets the symbols of `reads` from the disk cache, from other gateways, or else from the nodes.
     async fn load_symbols(
         &self,
         reads: &[ChunkRead],
         origin: ReadOrigin,
     ) -> Result<SymbolMap, ReadError> {
-        let Some(cache) = &self.disk_cache else {
-            return self.fetch_symbols(reads, origin).await;
-        };
         let fetch = |reads: Vec<ChunkRead>| async move { self.fetch_symbols(&reads, origin).await };
-        cache.get_or_fetch(reads, fetch).await
+        let fetch_remotely = |reads| async move {
+            match &self.shared_cache {
+                Some(cache) => cache.get_or_fetch(reads, fetch).await,
+                None => fetch(reads).await,
+            }
+        };
+        match &self.disk_cache {
+            Some(cache) => cache.get_or_fetch(reads, fetch_remotely).await,
+            None => fetch_remotely(reads.to_vec()).await,
+        }
     }
 
     /// Fetches the symbols of `reads`, bypassing the caches.

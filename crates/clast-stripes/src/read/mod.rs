@@ -10,6 +10,8 @@
 //! | `send_buffer` | Bounds the bytes that connections have taken but not sent |
 //! | `fetch`, `cache` | Read a segment, keep verified runs and merge concurrent fetches |
 //! | `disk_cache` | Keeps runs on a local disk |
+//! | `shared_cache` | Reads runs from the memory of other gateways, and serves theirs |
+//! | `run` | Identifies and verifies a run in the caches |
 //! | `window` | Groups the chunks that one request per holder can read |
 //! | `replacement` | Falls back to single chunks, and to another address of a lost or released one |
 //! | `attempt`, `holders` | Get the symbols of a window despite failed, late and corrupt holders |
@@ -35,8 +37,10 @@ mod recoded;
 mod recoded_request;
 mod replacement;
 mod request;
+mod run;
 mod segment;
 mod send_buffer;
+mod shared_cache;
 mod shedding;
 mod stream;
 #[cfg(test)]
@@ -49,6 +53,7 @@ use std::{ops::Range, pin::Pin, sync::Arc, time::Instant};
 use bytes::Bytes;
 use clast_common::task::start_task;
 use clast_metadata::{ChunkRef, Stripe, StripeList};
+use clast_rpc::{Router, TransportConfig};
 use clast_runtime::admission::{Admission, INTERNAL_ACCESS_KEY, Permit};
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::damage::DamageReporter;
@@ -106,6 +111,8 @@ pub struct ReadConfig {
     pub cache_size: u64,
     /// The data cache on a local disk, if there is one.
     pub disk_cache: Option<DiskCacheConfig>,
+    /// The settings of connections to the caches of other gateways, if this one shares its own.
+    pub shared_cache_transport: Option<TransportConfig>,
     /// The bytes that reads in progress may hold. The default depends on the number of threads.
     pub read_memory: Option<usize>,
 }
@@ -149,7 +156,15 @@ impl Reader {
             max_segment_length: budget.data.total_bytes / MIN_CONCURRENT_SEGMENTS,
         };
         tasks.spawn(reader.clone().evict_stalled_downloads());
+        if let Some(cache) = reader.fetcher.shared_cache.clone() {
+            tasks.spawn(cache.watch_members(reader.fetcher.cluster.watcher.clone()));
+        }
         reader
+    }
+
+    /// Returns the handlers through which other gateways use this one's cache, if it is shared.
+    pub fn create_cache_router(&self) -> Option<Router> {
+        Some(self.fetcher.shared_cache.as_ref()?.create_router())
     }
 
     /// Streams `range` of `stripes`, on the memory share of `access_key`.

@@ -2,6 +2,7 @@
 
 #[cfg(feature = "fault-injection")]
 mod recoded;
+mod shared_cache;
 
 use std::{fs, os::unix::fs::FileExt, time::Duration};
 

@@ -15,6 +15,13 @@ const HALF_LIFE_FACTOR: f64 = 128.0;
 const HISTORY_FACTOR: usize = 8;
 const MIN_HISTORY_LENGTH: usize = 8192;
 
+/// An absent key is a candidate only with this score, and with this multiple of the score that it
+/// would displace. Otherwise random differences between equally popular keys would keep replacing them.
+const MIN_CANDIDATE_SCORE: f64 = 2.5;
+const MIN_CANDIDATE_RATIO: f64 = 1.25;
+/// Keeps the logarithm of a score positive after a request with a weight below 1.
+const START_TIME: f64 = 64.0;
+
 /// The bits of the logarithm of a score, which is positive, and a unique number.
 ///
 /// The weight of a new request grows instead of all scores decaying, so their order needs no update.
@@ -46,20 +53,20 @@ impl<K: Copy + Eq + Hash, V> FrequencyCache<K, V> {
             entries: HashMap::new(),
             stored_keys: BTreeMap::new(),
             absent_keys: BTreeMap::new(),
-            time: 0.0,
+            time: START_TIME,
             request_count: 0,
         }
     }
 
-    /// Counts a request for `key`, and returns its value.
-    pub fn request_value(&mut self, key: K) -> Option<&V> {
-        self.time += 1.0 / (HALF_LIFE_FACTOR * self.stored_keys.len().max(1) as f64);
+    /// Adds `weight` to the score of `key`, and returns its value.
+    pub fn request_value(&mut self, key: K, weight: f64) -> Option<&V> {
+        self.time += weight / (HALF_LIFE_FACTOR * self.stored_keys.len().max(1) as f64);
         self.request_count += 1;
         if self.absent_keys.len() >= MIN_HISTORY_LENGTH.max(HISTORY_FACTOR * self.stored_keys.len())
         {
             self.forget_absent_keys();
         }
-        let mut score = self.time;
+        let mut score = weight;
         let entry = self.entries.entry(key).or_insert(Entry {
             rank: Rank::default(),
             value: None,
@@ -69,9 +76,9 @@ impl<K: Copy + Eq + Hash, V> FrequencyCache<K, V> {
             None => &mut self.absent_keys,
         };
         if keys.remove(&entry.rank).is_some() {
-            score += (1.0 + (f64::from_bits(entry.rank.0) - self.time).exp2()).log2();
+            score += (f64::from_bits(entry.rank.0) - self.time).exp2();
         }
-        entry.rank = (score.to_bits(), self.request_count);
+        entry.rank = ((self.time + score.log2()).to_bits(), self.request_count);
         keys.insert(entry.rank, key);
         entry.value.as_ref().map(|(value, _)| value)
     }
@@ -79,6 +86,26 @@ impl<K: Copy + Eq + Hash, V> FrequencyCache<K, V> {
     /// Returns the value of `key` without counting a request.
     pub fn peek_value(&self, key: &K) -> Option<&V> {
         Some(&self.entries.get(key)?.value.as_ref()?.0)
+    }
+
+    /// Iterates over the stored values, from the highest score.
+    pub fn iter_values(&self) -> impl Iterator<Item = (K, &V)> {
+        let keys = self.stored_keys.values().rev();
+        keys.filter_map(|key| Some((*key, self.peek_value(key)?)))
+    }
+
+    /// Iterates over the absent keys whose values are worth obtaining, from the highest score.
+    pub fn iter_candidates(&self) -> impl Iterator<Item = K> {
+        let get_score = |rank: &Rank| (f64::from_bits(rank.0) - self.time).exp2();
+        let mean_weight = self.total_weight / self.stored_keys.len().max(1) as u64;
+        let free_count = (self.capacity - self.total_weight) / mean_weight.max(1);
+        let displaced_scores = std::iter::repeat_n(0.0, free_count as usize)
+            .chain(self.stored_keys.keys().map(get_score));
+        let pairs = self.absent_keys.iter().rev().zip(displaced_scores);
+        pairs.map_while(move |((rank, &key), displaced_score)| {
+            let min_score = MIN_CANDIDATE_SCORE.max(MIN_CANDIDATE_RATIO * displaced_score);
+            (get_score(rank) >= min_score).then_some(key)
+        })
     }
 
     /// Sets the value of a requested `key`, if keys with lower scores can make room for it.
@@ -138,7 +165,7 @@ mod tests {
 
     /// Returns whether `key` was stored, and offers it otherwise.
     fn read_key(cache: &mut FrequencyCache<usize, ()>, key: usize, weight: u64) -> bool {
-        let is_hit = cache.request_value(key).is_some();
+        let is_hit = cache.request_value(key, 1.0).is_some();
         if !is_hit {
             cache.offer_value(key, (), weight);
         }
@@ -189,6 +216,23 @@ mod tests {
             miss_count < 2 * 4 * HALF_LIFE_FACTOR as usize,
             "{miss_count}"
         );
+    }
+
+    #[test]
+    fn candidates_are_requested_repeatedly_and_clearly_more_than_what_they_displace() {
+        let mut cache = FrequencyCache::new(3);
+        for key in [0, 0, 0, 0, 1, 1, 1, 1, 1, 1, 1, 1] {
+            read_key(&mut cache, key, 1);
+        }
+        let mut list_candidates = |key, weight| {
+            cache.request_value(key, weight);
+            Vec::from_iter(cache.iter_candidates())
+        };
+        assert!(list_candidates(2, 2.0).is_empty());
+        assert_eq!(list_candidates(2, 20.0), [2]);
+        assert_eq!(list_candidates(3, 4.5), [2]);
+        assert_eq!(list_candidates(3, 1.0), [2, 3]);
+        assert_eq!(list_candidates(4, 5.2), [2, 3]);
     }
 
     #[test]

@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::OFlags;
 
-use super::run_file::{RunKey, get_allocated_size};
+use super::run_file::get_allocated_size;
+use crate::read::run::RunKey;
 
 /// Has the version of the file format.
 const ROOT_NAME: &str = "runs-v1";

@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, RandomState};
 
 use parking_lot::Mutex;
 
-use super::run_file::RunKey;
+use crate::read::run::RunKey;
 
 /// A smaller file is charged this much, which bounds the memory of the index and the inodes.
 const MIN_ENTRY_SIZE: u64 = 64 << 10;

@@ -6,7 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `run_file` | The format of an entry, and its verification |
+//! | `run_file` | The format of an entry |
 //! | `directory` | Names, permissions and listing of the files |
 //! | `index` | Admission and eviction, without I/O |
 //! | `workers` | Threads for blocking operations |
@@ -34,8 +34,8 @@ use tokio::time::timeout_at;
 
 use self::directory::CacheDirectory;
 use self::index::CacheIndex;
-use self::run_file::{RunKey, RunRead};
 use self::workers::WorkerPool;
+use super::run::{RunKey, RunRead};
 use super::window::{ChunkRead, Symbol, SymbolMap};
 
 /// Enough to keep an SSD busy while some of the threads hash.
@@ -151,7 +151,7 @@ impl DiskCache {
         self.metrics.bypasses.inc_by(is_disk_slow.into());
         let missing = Vec::from_iter(reads.iter().map(|read| read.exclude_symbols(&symbols)));
         if missing.iter().any(|read| read.symbols != 0) {
-            let runs = RunRead::split_reads(self.profile, &missing);
+            let runs = RunRead::split_reads(&missing);
             symbols.extend(fetch(missing).await?);
             // A slow disk may have these symbols already, and writes would delay it further.
             if !is_disk_slow {
@@ -166,7 +166,7 @@ impl DiskCache {
     /// Returns the cached symbols, and whether the disk was too slow to look up all of them.
     async fn read_symbols(self: &Arc<Self>, reads: &[ChunkRead]) -> (SymbolMap, bool) {
         let mut symbols = SymbolMap::new();
-        let mut runs = RunRead::split_reads(self.profile, reads);
+        let mut runs = RunRead::split_reads(reads);
         if self.is_loaded.load(Ordering::Relaxed) {
             runs.retain(|run| self.index.contains_entry(run.key));
         }
@@ -200,7 +200,7 @@ impl DiskCache {
 
     fn read_run(&self, run: &RunRead) -> SymbolMap {
         let file = self.directory.open_file(run.key);
-        match file.and_then(|file| run.read_symbols(&file)) {
+        match file.and_then(|file| run.read_symbols(self.profile, &file)) {
             Ok((symbols, corrupt_count)) => {
                 self.metrics.corrupt_symbols.inc_by(corrupt_count);
                 if !symbols.is_empty() {
@@ -219,7 +219,7 @@ impl DiskCache {
     }
 
     fn queue_write(self: &Arc<Self>, run: RunRead, symbols: &SymbolMap) {
-        let size = Buffer::get_allocation_size(run.get_span_length());
+        let size = Buffer::get_allocation_size(run.get_span_length(self.profile));
         // The reservation comes first, so that concurrent misses cannot count on the same free space.
         if self.is_prepared.load(Ordering::Relaxed)
             && let Some(permit) = self.write_budget.try_reserve_bytes(size)
@@ -236,7 +236,7 @@ impl DiskCache {
 
     fn write_run(&self, run: &RunRead, symbols: &[Symbol]) {
         let file = self.directory.create_file(run.key);
-        match file.and_then(|file| run.write_symbols(&file, symbols)) {
+        match file.and_then(|file| run.write_symbols(self.profile, &file, symbols)) {
             Ok(size) => {
                 self.remove_files(self.index.insert_entry(run.key, size));
                 let lengths = symbols.iter().map(|symbol| symbol.bytes.len() as u64);
@@ -247,7 +247,10 @@ impl DiskCache {
                 self.remove_files(vec![run.key]);
                 if let ErrorKind::StorageFull | ErrorKind::QuotaExceeded = error.kind() {
                     // On a disk smaller than `capacity`, nothing else would ever be evicted.
-                    self.remove_files(self.index.free_space(run.get_span_length() as u64));
+                    self.remove_files(
+                        self.index
+                            .free_space(run.get_span_length(self.profile) as u64),
+                    );
                 }
             }
         }
