@@ -36,7 +36,7 @@ SUMMED_FIGURES = [
     "wrong_bytes",
     "lost_file_count",
 ]
-COSTS = ["disk_ms", "seeks", "disk_read_mb", "disk_written_mb", "cpu_ms"]
+COSTS = ["disk_ms", "seeks", "syncs", "disk_read_mb", "disk_written_mb", "cpu_ms"]
 
 
 def load_results(directory: Path) -> tuple[Plan, list[Figures]]:

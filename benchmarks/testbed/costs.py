@@ -76,6 +76,7 @@ def compute_costs(start: Sample, end: Sample, unit: str, unit_count: float) -> F
     totals = {
         "disk_ms": 1e3 * sum(busy_seconds.values()),
         "seeks": sum(compute_increases("seek_count").values()),
+        "syncs": sum(compute_increases("sync_count").values()),
         "disk_read_mb": sum(compute_increases("read_bytes").values()) / 1e6,
         "disk_written_mb": sum(compute_increases("write_bytes").values()) / 1e6,
         "cross_site_mb": (end.cross_site_bytes - start.cross_site_bytes) / 1e6,

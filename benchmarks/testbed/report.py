@@ -40,6 +40,7 @@ ROWS = {
     "cost_unit": ("Costs per", ""),
     "disk_ms": ("  disk time, ms", ".1f"),
     "seeks": ("  seeks", ".1f"),
+    "syncs": ("  syncs", ".2f"),
     "disk_read_mb": ("  read from disks, MB", ".3f"),
     "disk_written_mb": ("  written to disks, MB", ".3f"),
     "cross_site_mb": ("  between sites, MB", ".3f"),

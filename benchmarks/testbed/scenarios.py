@@ -11,11 +11,17 @@ from testbed.cluster import ClusterConfig, Testbed
 from testbed.conditions import apply_conditions
 from testbed.costs import Figures, compute_costs, take_sample
 from testbed.emulators import Links
-from testbed.load import MAX_P99_MS, measure_load
-from testbed.main_scenario import P99_TARGET, is_within_limit, run_burst, run_main
+from testbed.load import MAX_P99_MS, measure_load, store_dataset
+from testbed.main_scenario import (
+    FAILED_SITE_FRACTION,
+    P99_TARGET,
+    is_within_limit,
+    run_burst,
+    run_main,
+)
 from testbed.outage import OUTAGE_SITE, Outage, fail_nodes, monitor_repair, start_lasting_outage
 from testbed.quake import run_disk_cache, run_quake
-from testbed.run import DEFERRED_REPAIR, Run
+from testbed.run import DEFERRED_REPAIR, Run, describe_dataset
 
 REPAIR_VOLUME_SIZE = "256MiB"
 NODE_FAILURE = Outage(killed_count=1)
@@ -25,6 +31,8 @@ OVERLOAD_FACTOR = 3
 OCCASIONAL_CHUNK_RATE = 3
 OCCASIONAL_SMALL_RATE = 10
 WHOLE_FILES_PER_GATEWAY = 4
+LIGHT_READ_RATE = 100
+SMALL_RATE_FACTOR = 3
 
 
 @dataclass(frozen=True)
@@ -73,6 +81,29 @@ def run_put(run: Run) -> None:
     options = f"{run.build_dataset_options()} --workload put --writers {run.writer_count}"
     with run.start_cluster(has_dataset=False) as testbed:
         run.record_measurement(testbed, "upload", measure_load(testbed, options))
+
+
+def run_workloads(run: Run) -> None:
+    """The latency and costs of each kind of upload and read, at a load that the disks carry."""
+    rate = run.rate or LIGHT_READ_RATE
+    run.concurrency = run.config.gateway_count
+    upload_options = f"{describe_dataset(run.data_gibibytes / 2)} --workload put"
+    upload_options += f" --writers {run.config.gateway_count}"
+    with run.start_cluster(False, volume_size="1TiB", **DEFERRED_REPAIR) as testbed:
+        # Moves of slots would add to the costs.
+        testbed.run_command("cluster", "set", "--rebalance=off")
+        store_dataset(testbed, run.build_dataset_options())
+        for name, options in [("put", ""), ("multipart", "--part-size 8MiB")]:
+            figures = measure_load(testbed, f"{upload_options} {options}")
+            run.record_measurement(testbed, name, figures)
+        site_size = len(testbed.list_node_names(OUTAGE_SITE))
+        for failed_count in [0, round(site_size * FAILED_SITE_FRACTION), site_size]:
+            start_lasting_outage(testbed, failed_count, 0)
+            suffix = f" -{failed_count}" if failed_count else ""
+            run.measure_reads(testbed, f"aligned{suffix}", rate)
+            run.measure_reads(testbed, f"unaligned{suffix}", rate, "--unaligned")
+            run.measure_reads(testbed, f"64 KiB{suffix}", SMALL_RATE_FACTOR * rate, SMALL_READS)
+            run.measure_reads(testbed, f"whole{suffix}", None, "--whole-objects")
 
 
 def check_repair(run: Run, figures: Figures) -> None:
@@ -182,6 +213,7 @@ SCENARIOS = {
     "occasional": Scenario(run_occasional_reads, seconds=60, node_count=180),
     "degraded": Scenario(run_degraded_reads, seconds=15),
     "put": Scenario(run_put),
+    "workloads": Scenario(run_workloads, seconds=6),
     "repair-idle": Scenario(run_idle_repair),
     "repair-saturated": Scenario(run_saturated_repair, seconds=90),
     "maintenance": Scenario(run_maintenance),
