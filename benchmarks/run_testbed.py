@@ -63,7 +63,6 @@ def create_run(arguments: argparse.Namespace, directory: Path) -> Run:
         failed_node_count=arguments.failed_nodes,
         is_outage_lasting=arguments.lasting_outage,
         max_file_size=arguments.max_file_size,
-        has_cold_manifests=arguments.cold_manifests,
         station_count=arguments.stations,
         sample_rate=arguments.sample_rate,
         command=arguments.command,

@@ -265,7 +265,7 @@ def add_condition_options(parser: argparse.ArgumentParser) -> None:
         ("--lasting-outage", "in `main`, the nodes fail before the load, and are not repaired"),
         ("--whole-site", "in `main`, a whole site fails, and repair waits for it"),
         ("--large-files", "files of 50 MB to 2 GB instead of 50 to 120 MB"),
-        ("--cold-manifests", "measure keys that neither a lookup nor the warm-up has cached"),
+        ("--cold-manifests", "gateways cache no manifests, so every read asks the catalog"),
     ]:
         add_option(name, action="store_true", help=description)
 
@@ -284,6 +284,8 @@ def apply_derived_defaults(arguments: argparse.Namespace) -> None:
             size_ratio = (MIN_FILE_SIZE + MAX_FILE_SIZE) / (MIN_FILE_SIZE + MAX_LARGE_FILE_SIZE)
             count = math.ceil(2 * count * size_ratio)
         arguments.writers = count
+    if arguments.cold_manifests:
+        arguments.gateway_options.append("--manifest-cache-size=0")
     if arguments.max_stripe_depth:
         arguments.set_options.append(f"--max-stripe-depth={arguments.max_stripe_depth}")
 
@@ -300,8 +302,6 @@ def check_conditions(parser: argparse.ArgumentParser, arguments: argparse.Namesp
             parser.error(f"--failed-nodes must be from 0 to {site_size}")
     if arguments.whole_site:
         arguments.failed_nodes = site_size
-    if arguments.cold_manifests and arguments.scenario in ["quake", "disk-cache", "fdsn", "exec"]:
-        parser.error(f"--cold-manifests does not apply to `{arguments.scenario}`")
     if arguments.slow_nodes > arguments.nodes:
         parser.error(f"--slow-nodes must be at most --nodes, which is {arguments.nodes}")
     if arguments.stall_percent >= 100:

@@ -14,7 +14,6 @@ from testbed.outage import Outage
 
 MIN_FILE_SIZE, MAX_FILE_SIZE, MAX_LARGE_FILE_SIZE = 50_000_000, 120_000_000, 2_000_000_000
 REPAIR_DELAY_SECONDS = 5
-WARMUP_SEED = 1000
 DEFERRED_REPAIR = {"repair_delay": "24h", "site_outage_delay": "24h"}
 GATEWAY_SETTINGS = {
     "cache_size": "0",
@@ -45,7 +44,6 @@ class Run:
     failed_node_count: int | None
     is_outage_lasting: bool
     max_file_size: int
-    has_cold_manifests: bool
     station_count: int
     sample_rate: int
     command: Sequence[str]
@@ -73,8 +71,7 @@ class Run:
         )
         with start_testbed(self.directory, config) as testbed:
             if has_dataset:
-                warmup = f" --warmup-seed {WARMUP_SEED}" if self.has_cold_manifests else ""
-                store_dataset(testbed, self.build_dataset_options() + warmup)
+                store_dataset(testbed, self.build_dataset_options())
             yield testbed
 
     def record_measurement(self, testbed: Testbed, name: str, figures: Figures) -> Figures:
@@ -93,8 +90,6 @@ class Run:
         """Read the dataset in an open loop at `rate`, or in a closed loop if that is None."""
         options += f" --rate {rate:.3f}" if rate else f" --concurrency {self.concurrency}"
         options += f" --duration {self.seconds:g}s --warmup {self.warmup_seconds:g}s"
-        if self.has_cold_manifests:
-            options += f" --assume-stored --warmup-seed {WARMUP_SEED}"
         figures = measure_load(testbed, f"{self.build_dataset_options()} {options.strip()}", outage)
         offer = {"offered_read_rate": rate} if rate else {"read_concurrency": self.concurrency}
         return self.record_measurement(testbed, name, offer | figures)

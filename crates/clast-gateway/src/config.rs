@@ -28,6 +28,8 @@ pub struct GatewayConfig {
     /// Where other gateways reach that cache, if it is shared. An unspecified IP address stands for the
     /// one from which the gateway reaches the nodes.
     pub cache_listen: Option<SocketAddr>,
+    /// The capacity of the manifest cache in bytes. Zero disables the cache.
+    pub manifest_cache_size: u64,
     /// The data cache on a local disk, if there is one.
     pub disk_cache: Option<DiskCacheConfig>,
     /// The bytes that reads in progress may hold. The default depends on the number of threads.
@@ -66,6 +68,7 @@ impl GatewayConfig {
             transport: TransportConfig::default(),
             cache_size: 1 << 30,
             cache_listen: None,
+            manifest_cache_size: 32 << 20,
             disk_cache: None,
             read_memory: None,
             write_memory: 576 << 20,

@@ -104,6 +104,7 @@ pub(crate) fn start_gateway(
         Arc::new(WaveformIndexer {
             reader: reader.clone(),
         }),
+        config.manifest_cache_size,
         &tasks,
     );
     let waveforms = Arc::new(Waveforms::new(

@@ -7,8 +7,6 @@ use clast_metadata::Manifest;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, Equivalent, OptionsBuilder, Weighter};
 
-const CAPACITY_BYTES: u64 = 32 << 20;
-
 /// The capacity is divided among the shards, and the largest manifest must fit in one.
 const SHARD_COUNT: usize = 4;
 
@@ -66,8 +64,8 @@ pub fn create_cache<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(
 pub(crate) struct ManifestCache(Cache<(String, String), Arc<Manifest>, ManifestWeighter>);
 
 impl ManifestCache {
-    pub(crate) fn new() -> Self {
-        Self(create_cache(CAPACITY_BYTES, ManifestWeighter))
+    pub(crate) fn new(capacity_bytes: u64) -> Self {
+        Self(create_cache(capacity_bytes, ManifestWeighter))
     }
 
     pub(crate) fn get(&self, bucket: &str, key: &str) -> Option<Arc<Manifest>> {

@@ -118,6 +118,7 @@ impl Objects {
         writer: Arc<Writer>,
         reader: Reader,
         indexer: Arc<dyn Indexer>,
+        manifest_cache_size: u64,
         tasks: &TaskGroup,
     ) -> Self {
         let shards = 0..cluster.metadata.raft().get_catalog_shard_count();
@@ -129,7 +130,7 @@ impl Objects {
             writer,
             reader,
             indexer,
-            manifests: Arc::new(ManifestCache::new()),
+            manifests: Arc::new(ManifestCache::new(manifest_cache_size)),
             check_limits: Arc::default(),
             repeated_rewrites: Arc::default(),
             holder_monitor: Arc::new(holder_monitor),

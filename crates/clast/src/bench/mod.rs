@@ -60,9 +60,6 @@ pub struct BenchArguments {
     /// Seed of the read dataset. Objects that an earlier run stored are reused
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Seed of another dataset, which the warm-up reads so that the measured keys stay uncached
-    #[arg(long, value_name = "SEED")]
-    warmup_seed: Option<u64>,
     /// Do not look up and store the objects first
     #[arg(long)]
     assume_stored: bool,
@@ -184,10 +181,6 @@ impl BenchArguments {
             warmup.duration = self.warmup.into();
             if let Some(reads) = &mut warmup.reads {
                 reads.burst = None;
-                if let Some(seed) = self.warmup_seed {
-                    reads.dataset.seed = seed;
-                    self.store_dataset(&reads.dataset, &target).await?;
-                }
             }
             if let Some(writes) = &mut warmup.writes {
                 writes.dataset.seed = rand::random();

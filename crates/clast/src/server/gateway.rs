@@ -104,6 +104,14 @@ pub struct GatewayArguments {
     /// Address at which other gateways use that cache. 0.0.0.0 stands for the address from which the gateway reaches the nodes, and port 0 for any free port
     #[arg(long, env = "CLAST_CACHE_LISTEN", value_name = "HOST:PORT", default_value = "0.0.0.0:0", value_parser = resolve_address)]
     cache_listen: SocketAddr,
+    /// Size of the cache of manifests, which saves a read its catalog lookup; 0 turns it off
+    #[arg(
+        long,
+        env = "CLAST_MANIFEST_CACHE_SIZE",
+        value_name = "SIZE",
+        default_value = "32MiB"
+    )]
+    manifest_cache_size: ByteSize,
     /// Directory of a second data cache, on a local SSD. It is kept across restarts
     #[arg(long, env = "CLAST_DISK_CACHE_DIRECTORY", value_name = "DIR")]
     disk_cache_directory: Option<PathBuf>,
@@ -164,6 +172,7 @@ impl GatewayArguments {
             transport: self.server.get_transport_config(),
             cache_size: self.cache_size.0,
             cache_listen: Some(self.cache_listen),
+            manifest_cache_size: self.manifest_cache_size.0,
             disk_cache,
             read_memory: self.read_memory.map(|size| size.0 as usize),
             write_memory: self.write_memory.0 as usize,
