@@ -17,6 +17,7 @@ from machines.machine import Machine
 from machines.measurement import RESULT_FILE_NAME, run_machine
 from machines.merge import build_report
 from machines.plan import PLAN_FILE_NAME, Plan, load_plan, prepare_directory
+from machines.scenarios import SCENARIOS
 from systems import PROGRAM
 from testbed import host
 from testbed.emulators import SITE_NUMBERS
@@ -29,13 +30,14 @@ from testbed.options import (
 )
 from testbed.run import describe_dataset
 
-SCENARIOS = ["main", "read-4mib", "read-64kib"]
 MIN_MACHINE_COUNT = 3
 
 
 def prepare_plan(arguments: argparse.Namespace) -> int:
     if arguments.machines < MIN_MACHINE_COUNT:
         raise SystemExit(f"error: --machines must be at least {MIN_MACHINE_COUNT}")
+    if arguments.stall_percent >= 100:
+        raise SystemExit(f"error: --stall-percent must be below 100, got {arguments.stall_percent}")
     gibibytes = GIBIBYTES_PER_NODE * arguments.machines * arguments.nodes_per_machine
     plan = Plan(
         scenario=arguments.scenario,
@@ -48,6 +50,9 @@ def prepare_plan(arguments: argparse.Namespace) -> int:
         tcp_seconds=arguments.tcp_seconds,
         dataset_options=arguments.dataset_options or describe_dataset(gibibytes),
         failed_node_count=arguments.failed_nodes,
+        is_outage_lasting=arguments.lasting_outage or arguments.scenario == "degraded",
+        stall_fraction=arguments.stall_percent / 100,
+        disks_per_node=arguments.disks_per_node,
         gateway_options=shlex.split(arguments.gateway_options),
     )
     if not 0 <= (arguments.failed_nodes or 0) <= (site_size := len(plan.list_first_site_nodes())):
@@ -108,20 +113,27 @@ def add_prepare_options(parser: argparse.ArgumentParser) -> None:
     add_option = parser.add_argument
     add_option("scenario", choices=SCENARIOS)
     add_option("--machines", type=parse_count, required=True, help="each has one gateway")
-    add_option("--nodes-per-machine", type=parse_count, required=True, help="each has one disk")
-    add_option("--rate", type=parse_positive_number, required=True, help="reads/s of all machines")
+    add_option("--nodes-per-machine", type=parse_count, required=True)
+    add_option(
+        "--rate",
+        type=parse_positive_number,
+        help="reads/s of all machines (default: the scenario's own rate, or else a closed loop)",
+    )
+    add_option("--lasting-outage", action="store_true", help="nodes fail first, without repair")
     for name, parse, default, description in [
         ("--seconds", parse_count, 60, "duration of the measurement"),
         ("--warmup-seconds", parse_non_negative_number, 8, "unmeasured load before it"),
         ("--tcp-seconds", parse_positive_number, 5, "duration of the measurement of plain TCP"),
         ("--writer-machines", parse_count, len(SITE_NUMBERS), "machines that also ingest"),
+        ("--disks-per-node", parse_count, 1, "emulated hard disks of each node"),
+        ("--stall-percent", parse_non_negative_number, 0, "time for which each node is paused"),
     ]:
         add_option(name, type=parse, default=default, help=f"{description} (default: {default})")
     add_option(
         "--failed-nodes",
         type=int,
         help="nodes of one site that fail; a whole site is not repaired "
-        "(default: a fifth in `main`, otherwise 0)",
+        "(default: a fifth in `main` and `burst`, all in `degraded`, 1 in `repair-saturated`)",
     )
     add_option(
         "--dataset-options",

@@ -84,17 +84,19 @@ def test_emulators_slow_the_clock_and_preserve_bytes(clast_binary, tmp_path):
 def test_main_job_with_slowed_clocks_shows_where_the_time_goes(clast_binary, tmp_path):
     path = tmp_path / "report.json"
     options = "--rate=10 --seconds=3 --warmup-seconds=0 --data-gibibytes=0.2 --writers=1"
-    options += " --round-trip-ms=10 --stall-percent=1 --slow-site-ms=10"
+    options += " --round-trip-ms=10 --stall-percent=1 --slow-site-ms=10 --slow-nodes=1"
+    options += " --cold-manifests"
     options += f" --gateway-options={SMALL_VOLUMES}"
     text = run_testbed(clast_binary, "main", f"--json={path}", *options.split())
     assert "main | clocks slowed 2 times |" in text.splitlines()[-1]
-    assert check_main_job(path, text)["processor_wait_ms"] > 0
+    figures = check_main_job(path, text)
+    assert 0 < figures["timeline"][1]["processor_wait_ms"] <= figures["processor_wait_ms"]
 
 
-def test_three_machines_on_loopback_merge_their_results(clast_binary, tmp_path):
+def run_three_machines(clast_binary, tmp_path, options):
+    """Return the command that reports the results."""
     common_options = [f"--clast={clast_binary}", f"--plan-directory={tmp_path}/plan"]
-    options = "main --machines=3 --nodes-per-machine=5 --writer-machines=1 --rate=30 --seconds=3"
-    options += " --warmup-seconds=0 --tcp-seconds=0.2"
+    options += " --machines=3 --nodes-per-machine=5 --warmup-seconds=0 --tcp-seconds=0.2"
     dataset = "--dataset-options=--object-count 24 --object-size 5MiB"
     server_options = [
         f"{INIT_OPTIONS} --catalog-shards=1",
@@ -112,16 +114,33 @@ def test_three_machines_on_loopback_merge_their_results(clast_binary, tmp_path):
     script = f"ip link set lo up && seq 0 2 | xargs -P3 -I@@ {shlex.join(map(str, command))}"
     namespaces = ["unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
     subprocess.check_call([*namespaces, "sh", "-c", script])
+    return [*RUNNER, "report", tmp_path / "output", f"--json={tmp_path}/report.json"]
 
-    path = tmp_path / "report.json"
-    report_command = [*RUNNER, "report", tmp_path / "output", f"--json={path}"]
+
+def test_three_machines_on_loopback_merge_their_results(clast_binary, tmp_path):
+    options = "main --writer-machines=1 --rate=30 --seconds=3"
+    report_command = run_three_machines(clast_binary, tmp_path, options)
     text = subprocess.run(report_command, stdout=subprocess.PIPE, text=True).stdout
-    figures = check_main_job(path, text)
+    figures = check_main_job(tmp_path / "report.json", text)
     results = [json.loads(path.read_text()) for path in tmp_path.glob("output/*/result.json")]
-    assert figures["read_count"] == sum(result["read_count"] for result in results)
+    read_counts = [result["measurements"][0]["read_count"] for result in results]
+    assert figures["read_count"] == sum(read_counts)
     assert len(figures["disk_utilizations"]) == 15
     assert "Plain TCP" in text
 
     (tmp_path / "output/1/result.json").unlink()
     result = subprocess.run(report_command, capture_output=True, text=True)
     assert "expected one result from each of 3 machines" in result.stderr
+
+
+def test_three_machines_run_each_step_of_a_lasting_outage(clast_binary, tmp_path):
+    options = "degraded --failed-nodes=1 --disks-per-node=2 --stall-percent=1 --rate=30 --seconds=1"
+    subprocess.run(run_three_machines(clast_binary, tmp_path, options))
+    measurements = json.loads((tmp_path / "report.json").read_text())["measurements"]
+    assert [figures["name"] for figures in measurements] == ["aligned", "unaligned", "whole files"]
+    for figures in measurements:
+        assert figures["read_count"] > 0
+        assert figures["wrong_bytes"] == 0
+        assert len(figures["disk_utilizations"]) == 30
+        assert figures["disk_utilizations"]["node-0-0-disk-0"] == 0
+        assert figures["disk_utilizations"]["node-0-0-disk-1"] == 0

@@ -13,7 +13,9 @@ from systems import System, wait_until
 from testbed.cluster import ADMIN_PORT, NODE_PORT, S3_PORT
 from testbed.costs import Sample, read_cpu_ticks
 from testbed.emulators import Disks, start_process
+from testbed.faults import FaultInjector
 from testbed.main_scenario import CACHE_MEBIBYTES
+from testbed.options import MAIN_JOB_SCENARIOS
 from testbed.run import DEFERRED_REPAIR, GATEWAY_SETTINGS
 
 from machines.plan import load_plan
@@ -55,13 +57,18 @@ class Machine(System):
         self.plan, self.addresses, self.index = load_plan(plan_directory), addresses, index
         self.admin_endpoint = f"127.0.0.1:{ADMIN_PORT + index}"
         self.servers: dict[str, subprocess.Popen[bytes]] = {}
+        self.faults = FaultInjector(self.servers)
+        self.disk_names: list[str] = []
         self.disks = Disks(stack, data_directory)
         for number, name in enumerate(self.plan.list_node_names(index)):
-            options = [f"--data-directories={self.disks.create_data_directory(name)}"]
+            disk_names = self.plan.list_disk_names(name)
+            self.disk_names += disk_names
+            directories = map(self.disks.create_data_directory, disk_names)
+            options = [f"--data-directories={','.join(map(str, directories))}"]
             options.append(f"--listen={addresses[index]}:{NODE_PORT + number}")
             self.start_server("node", name, options, {"threads": "1"})
         settings = GATEWAY_SETTINGS | ({} if self.plan.is_repaired() else DEFERRED_REPAIR)
-        if self.plan.scenario == "main":
+        if self.plan.scenario in MAIN_JOB_SCENARIOS:
             settings["cache_size"] = f"{CACHE_MEBIBYTES}MiB"
         options = [
             f"--listen={addresses[index]}:{S3_PORT}",
@@ -109,6 +116,12 @@ class Machine(System):
     def get_poll_seconds(self) -> float:
         return max(MIN_BARRIER_POLL_SECONDS, len(self.addresses) / BARRIER_POLLS_PER_SECOND)
 
+    def count_nodes(self, state: str) -> int | None:
+        """Return the number of nodes that are `up` or `down`, or None if `clast status` fails."""
+        report = json.loads(self.try_command("status", "--json") or "{}")
+        count: int | None = report.get(f"nodes_{state}")
+        return count
+
     def wait_for_cluster(self) -> None:
         """The first machine creates the bucket of the barriers once all nodes are up."""
 
@@ -119,8 +132,7 @@ class Machine(System):
                     raise SystemExit(f"error: {name} exited with status {status}; see {log_path}")
             if self.index:
                 return self.try_command("ls", f"s3://{BARRIER_BUCKET}/") is not None
-            report = json.loads(self.try_command("status", "--json") or "{}")
-            return bool(report.get("nodes_up") == len(self.addresses) * self.plan.nodes_per_machine)
+            return self.count_nodes("up") == len(self.addresses) * self.plan.nodes_per_machine
 
         wait_until("all nodes are up", is_ready)
         if not self.index:
@@ -151,7 +163,7 @@ class Machine(System):
             server_cpu_seconds=self.measure_cpu_seconds(),
             emulator_cpu_seconds={},
             cpu_ticks=read_cpu_ticks(),
-            disks={name: counters.get(name, {}) for name in self.plan.list_node_names(self.index)},
+            disks={name: counters.get(name, {}) for name in self.disk_names},
             cross_site_bytes=0,
             processor_samples=[],
         )

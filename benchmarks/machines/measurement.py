@@ -1,8 +1,6 @@
 """One machine's part of a scenario."""
 
 import json
-import math
-import os
 import signal
 import threading
 import time
@@ -12,16 +10,16 @@ from dataclasses import asdict
 from datetime import UTC, datetime
 from pathlib import Path
 
-from scenarios import SMALL_READS
+from systems import wait_until
 from testbed.cluster import print_progress
 from testbed.costs import Figures, compute_costs
 from testbed.load import BenchProcess, summarize_report
-from testbed.main_scenario import HEALTHY_TIME_FRACTION, build_load_options
+from testbed.main_scenario import HEALTHY_TIME_FRACTION
 from testbed.metrics import fetch_metrics, sum_increases
-from testbed.options import MIN_WRITER_COUNT, READ_RATE_PER_WRITER
 from testbed.outage import Repair, monitor_repair
 
 from machines.machine import Machine
+from machines.scenarios import SCENARIOS
 from machines.tcp import serve_responses, time_responses
 
 RESULT_FILE_NAME = "result.json"
@@ -38,37 +36,36 @@ def run_bench(machine: Machine, options: str) -> None:
         BenchProcess(stack, machine, Path(machine.program), options).wait_for_report()
 
 
-def build_bench_options(machine: Machine) -> str:
-    """Only the last machines ingest, because each one starts its first upload at once."""
-    plan = machine.plan
-    options = f"{plan.dataset_options} --assume-stored --rate {plan.rate / plan.machine_count:.3f}"
-    if plan.scenario == "read-64kib":
-        return f"{options} {SMALL_READS}"
-    if plan.scenario == "main":
-        is_writer = machine.index >= plan.machine_count - plan.writer_machine_count
-        rate = is_writer * plan.rate / plan.writer_machine_count
-        count = max(MIN_WRITER_COUNT, math.ceil(rate / READ_RATE_PER_WRITER))
-        return f"{options} {build_load_options(rate, count)}"
-    return options
+def fail_nodes(machine: Machine) -> None:
+    """Kill or pause this machine's share of the failed nodes."""
+    for position, name in enumerate(machine.plan.list_failed_nodes()):
+        if name in machine.servers:
+            machine.faults.fail_node(name, signal.SIGSTOP if position % 2 else signal.SIGKILL)
+
+
+def start_lasting_outage(machine: Machine) -> None:
+    """Fail the nodes. The last machine waits until the cluster lists them as down."""
+    fail_nodes(machine)
+    if machine.index == machine.plan.machine_count - 1:
+        count = len(machine.plan.list_failed_nodes())
+        wait_until("the failed nodes are down", lambda: machine.count_nodes("down") == count)
 
 
 def run_outage(machine: Machine, cancellation: threading.Event) -> Repair | None:
-    """Kill or pause this machine's failed nodes. The last machine follows their repair."""
+    """Fail the nodes, unless they have failed. The last machine follows their repair."""
     plan, names = machine.plan, machine.plan.list_failed_nodes()
     cancellation.wait(plan.seconds * HEALTHY_TIME_FRACTION)
-    for position, name in enumerate(names):
-        if name in machine.servers:
-            os.kill(machine.servers[name].pid, signal.SIGSTOP if position % 2 else signal.SIGKILL)
+    fail_nodes(machine)
     if not plan.is_repaired() or machine.index != plan.machine_count - 1:
         return None
     node_count = plan.machine_count * plan.nodes_per_machine
     return monitor_repair(machine, node_count, set(names), cancellation)
 
 
-def measure_load(machine: Machine, start_time: float) -> Figures:
+def measure_load(machine: Machine, options: str, start_time: float) -> Figures:
     """Return this machine's figures. Its costs are totals."""
     timestamp = f"{datetime.fromtimestamp(start_time, UTC):%Y-%m-%dT%H:%M:%S.%fZ}"
-    options = f"--duration {machine.plan.seconds}s --warmup 0s --start-at {timestamp}"
+    options += f" --duration {machine.plan.seconds}s --warmup 0s --start-at {timestamp}"
     paths = {"gateway_metrics": "/metrics/gateway"}
     if machine.index == machine.plan.machine_count - 1:
         paths["node_metrics"] = "/metrics/nodes"
@@ -78,14 +75,18 @@ def measure_load(machine: Machine, start_time: float) -> Figures:
 
     with ExitStack() as stack:
         executor = stack.enter_context(ThreadPoolExecutor())
-        cancellation = threading.Event()
+        cancellation, load_end = threading.Event(), threading.Event()
         stack.callback(cancellation.set)
-        options = f"{build_bench_options(machine)} {options}"
+        stack.callback(load_end.set)
         bench = BenchProcess(stack, machine, Path(machine.program), options)
         bench.wait_for_phase("started")
         outage = executor.submit(run_outage, machine, cancellation)
+        if fraction := machine.plan.stall_fraction:
+            names = machine.plan.list_node_names(machine.index)
+            executor.submit(machine.faults.inject_stalls, names, fraction, machine.index, load_end)
         start, first_scrapes = machine.take_sample(), scrape_gateway()
         bench.wait_for_phase("finished")
+        load_end.set()
         end, last_scrapes = machine.take_sample(), scrape_gateway()
         figures = summarize_report(bench.wait_for_report()) | compute_costs(
             start, end, "machine", 1
@@ -113,12 +114,20 @@ def run_machine(machine: Machine) -> None:
         run_bench(machine, f"{plan.dataset_options} {share} --duration 0s --warmup 0s")
         result["store_seconds"] = time.monotonic() - start_time
         start_time = machine.wait_at_barrier("stored")
-    if plan.warmup_seconds:
+    if plan.is_outage_lasting:
         sleep_until(start_time)
-        options = f"--duration {plan.warmup_seconds:g}s --warmup 0s"
-        run_bench(machine, f"{build_bench_options(machine)} {options}")
-        start_time = machine.wait_at_barrier("warm")
-    print_progress(f"Machine {index}: measuring")
-    result |= measure_load(machine, start_time + START_MARGIN_SECONDS)
+        start_lasting_outage(machine)
+    result["measurements"] = []
+    for number, step in enumerate(SCENARIOS[plan.scenario](plan, index)):
+        options = f"{plan.dataset_options} --assume-stored {step.options}"
+        if number or plan.is_outage_lasting:
+            start_time = machine.wait_at_barrier(f"step-{number}")
+        if plan.warmup_seconds:
+            sleep_until(start_time)
+            run_bench(machine, f"{options} --duration {plan.warmup_seconds:g}s --warmup 0s")
+            start_time = machine.wait_at_barrier(f"warm-{number}")
+        print_progress(f"Machine {index}: measuring {step.name}")
+        figures = measure_load(machine, options, start_time + START_MARGIN_SECONDS)
+        result["measurements"].append({"name": step.name} | figures)
     (machine.output_directory / RESULT_FILE_NAME).write_text(json.dumps(result))
     sleep_until(machine.wait_at_barrier("finished"))

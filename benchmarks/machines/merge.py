@@ -17,9 +17,15 @@ from testbed.breakdown import (
     get_quantile,
 )
 from testbed.costs import Figures
-from testbed.load import Histogram, compute_quantile, summarize_seconds
+from testbed.load import MAX_P99_MS, Histogram, compute_quantile, summarize_seconds
 from testbed.machine import list_invalidating_limits
-from testbed.main_scenario import list_missed_targets
+from testbed.main_scenario import (
+    GOAL_RATE,
+    P99_TARGET,
+    evaluate_burst,
+    is_within_limit,
+    list_missed_targets,
+)
 from testbed.report import format_summary_line, format_table
 
 from machines.measurement import RESULT_FILE_NAME
@@ -37,6 +43,14 @@ SUMMED_FIGURES = [
     "lost_file_count",
 ]
 COSTS = ["disk_ms", "seeks", "syncs", "disk_read_mb", "disk_written_mb", "cpu_ms"]
+# The name and scale of each figure that is compared between the machines.
+MACHINE_FIGURES = {
+    "median read, ms": ("read_p50_ms", 1),
+    "p99 of reads, ms": ("read_p99_ms", 1),
+    "CPU, %": ("machine_cpu_utilization", 100),
+    "steal time, %": ("steal_fraction", 100),
+    "disks busy, %": ("mean_disk_utilization", 100),
+}
 
 
 def load_results(directory: Path) -> tuple[Plan, list[Figures]]:
@@ -60,8 +74,9 @@ def sum_mappings(mappings: list[Any]) -> Any:
     return dict(totals)
 
 
-def merge_results(plan: Plan, results: list[Figures]) -> Figures:
-    figures: Figures = {"name": f"{plan.rate:g}/s", "offered_read_rate": plan.rate}
+def merge_results(results: list[Figures]) -> Figures:
+    """Merge the figures that the machines have for one step."""
+    figures: Figures = {"name": results[0]["name"]}
     for name in SUMMED_FIGURES:
         if values := [result[name] for result in results if name in result]:
             figures[name] = sum(values)
@@ -81,20 +96,21 @@ def merge_results(plan: Plan, results: list[Figures]) -> Figures:
     return figures | summarize_seconds(histograms, []) | dict(results[-1].get("repair", {}))
 
 
-def format_machines(results: list[Figures]) -> list[str]:
+def format_machines(results: list[Figures], steps: list[tuple[Figures, ...]]) -> list[str]:
     """Show how the machines differ: the value that half, 90% and all of them stay within."""
     rows = [["Machines", "half", "90%", "all", "highest on"]]
     tcp_latencies = [result["tcp_latencies_ms"] for result in results]
-    for label, values in {
+    series = {
         "Plain TCP, median of 1 MiB, ms": [statistics.median(values) for values in tcp_latencies],
         "Plain TCP, p99 of 1 MiB, ms": [get_quantile(values, 0.99) for values in tcp_latencies],
         "Storing the dataset, s": [result["store_seconds"] for result in results],
-        "Median read, ms": [result["read_p50_ms"] or math.inf for result in results],
-        "p99 of reads, ms": [result["read_p99_ms"] or math.inf for result in results],
-        "CPU, %": [100 * result["machine_cpu_utilization"] for result in results],
-        "Steal time, %": [100 * result["steal_fraction"] for result in results],
-        "Disks busy, %": [100 * result["mean_disk_utilization"] for result in results],
-    }.items():
+    }
+    for step in steps:
+        for label, (name, scale) in MACHINE_FIGURES.items():
+            series[f"{step[0]['name']}: {label}"] = [
+                math.inf if figures[name] is None else scale * figures[name] for figures in step
+            ]
+    for label, values in series.items():
         cells = (format_number(get_quantile(values, quantile), 1) for quantile in [0.5, 0.9, 1])
         rows.append([label, *cells, f"machine {values.index(max(values))}"])
     rates = [len(RESPONSE) / statistics.mean(values) / 1e3 for values in tcp_latencies]
@@ -102,27 +118,41 @@ def format_machines(results: list[Figures]) -> list[str]:
     return [*align_columns(rows), f"Plain TCP, one response at a time, MB/s: {rate_text}"]
 
 
+def evaluate_targets(plan: Plan, figures: Figures) -> list[str]:
+    """Return the targets that one step misses, which are those of the testbed's scenario."""
+    targets = list_invalidating_limits(figures)
+    if plan.scenario == "main":
+        ingest_rate = (plan.rate or GOAL_RATE) * INGEST_MEGABYTES_PER_READ
+        return targets + list_missed_targets(figures, ingest_rate)
+    if plan.scenario == "burst":
+        return targets + evaluate_burst(figures, plan.seconds)
+    if plan.scenario == "ingest" and not is_within_limit(figures["read_p99_ms"], MAX_P99_MS):
+        targets.append(P99_TARGET)
+    if figures.get("repair_end_seconds", 0) is None:
+        targets.append("repair completes")
+    return targets
+
+
 def build_report(directory: Path) -> tuple[Figures, str]:
     """Return the report as a JSON document and as text."""
     plan, results = load_results(directory)
-    figures = merge_results(plan, results)
-    missed_targets = list_invalidating_limits(figures)
-    if plan.scenario == "main":
-        missed_targets += list_missed_targets(figures, plan.rate * INGEST_MEGABYTES_PER_READ)
+    steps = list(zip(*(result["measurements"] for result in results), strict=True))
+    measurements = [merge_results(list(step)) for step in steps]
+    missed_targets = [target for step in measurements for target in evaluate_targets(plan, step)]
     report = {
         "scenario": plan.scenario,
         "plan": results[0]["plan"],
         "time_dilation": 1,
-        "measurements": [figures],
+        "measurements": measurements,
         "summary": {},
         "missed_targets": missed_targets,
     }
     lines = [
         f"{plan.scenario}: {plan.machine_count} machines of {plan.nodes_per_machine} nodes",
-        *format_table([figures]),
+        *format_table(measurements),
         "",
-        *format_breakdown(figures),
-        *format_machines(results),
+        *(line for figures in measurements for line in format_breakdown(figures)),
+        *format_machines(results, steps),
         *(f"Missed target: {description}" for description in missed_targets),
         format_summary_line(report),
     ]

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from testbed.emulators import SITE_NUMBERS
 from testbed.main_scenario import FAILED_SITE_FRACTION
+from testbed.options import MAIN_JOB_SCENARIOS
 
 PLAN_FILE_NAME = "plan.json"
 
@@ -19,12 +20,15 @@ class Plan:
     machine_count: int
     nodes_per_machine: int
     writer_machine_count: int
-    rate: float
+    rate: float | None
     seconds: int
     warmup_seconds: float
     tcp_seconds: float
     dataset_options: str
     failed_node_count: int | None
+    is_outage_lasting: bool
+    stall_fraction: float
+    disks_per_node: int
     gateway_options: list[str]
 
     def get_site_count(self) -> int:
@@ -33,6 +37,13 @@ class Plan:
     def list_node_names(self, index: int) -> list[str]:
         return [f"node-{index}-{number}" for number in range(self.nodes_per_machine)]
 
+    def list_disk_names(self, node_name: str) -> list[str]:
+        return [f"{node_name}-disk-{number}" for number in range(self.disks_per_node)]
+
+    def is_writer(self, index: int) -> bool:
+        """Only the last machines ingest, because each one starts its first upload at once."""
+        return index >= self.machine_count - self.writer_machine_count
+
     def list_first_site_nodes(self) -> list[str]:
         """Consecutive names are on different machines."""
         machines = map(self.list_node_names, range(0, self.machine_count, self.get_site_count()))
@@ -40,12 +51,16 @@ class Plan:
 
     def list_failed_nodes(self) -> list[str]:
         names = self.list_first_site_nodes()
-        default_count = round(FAILED_SITE_FRACTION * len(names)) if self.scenario == "main" else 0
+        counts = dict.fromkeys(MAIN_JOB_SCENARIOS, round(FAILED_SITE_FRACTION * len(names)))
+        default_count = (counts | {"degraded": len(names), "repair-saturated": 1}).get(
+            self.scenario, 0
+        )
         return names[: default_count if self.failed_node_count is None else self.failed_node_count]
 
     def is_repaired(self) -> bool:
         """Repair waits for a site that is down as a whole."""
-        return 0 < len(self.list_failed_nodes()) < len(self.list_first_site_nodes())
+        is_partial = 0 < len(self.list_failed_nodes()) < len(self.list_first_site_nodes())
+        return is_partial and not self.is_outage_lasting
 
 
 def prepare_directory(plan: Plan, program: Path, directory: Path, init_options: list[str]) -> None:

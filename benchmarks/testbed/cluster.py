@@ -6,7 +6,6 @@ import shutil
 import subprocess
 import sys
 import tempfile
-import threading
 import tomllib
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
@@ -28,6 +27,7 @@ from testbed.emulators import (
     start_network,
     start_process,
 )
+from testbed.faults import FaultInjector
 from testbed.host import SOURCE_DIRECTORY
 from testbed.machine import ProcessorSample
 
@@ -80,8 +80,7 @@ class Testbed(Clast):
         self.config = config
         self.authority_directory = directory / "authority"
         self.servers: dict[str, subprocess.Popen[bytes]] = {}
-        self.failed_nodes: set[str] = set()
-        self.failure_lock = threading.Lock()
+        self.faults = FaultInjector(self.servers)
         self.disk_names: list[str] = []
         self.processor_samples: list[ProcessorSample] = []
         self.clock = Clock(config.time_dilation, partial(configure_routes, config.links))

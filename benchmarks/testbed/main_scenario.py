@@ -117,21 +117,28 @@ def run_main(run: Run) -> None:
     run.check_target(f"a passing rate of at least {MIN_SEARCH_RATE} read/s", rate is not None)
 
 
-def run_burst(run: Run) -> None:
-    """`main` at --rate or 500 reads/s, with twice that rate for 10 s from the failure on."""
-    rate = run.rate or GOAL_RATE
-    burst_start = run.seconds * HEALTHY_TIME_FRACTION
-    options = f"--burst-rate {BURST_FACTOR * rate:g} --burst-after {burst_start:g}s"
-    options += f" --burst-duration {BURST_SECONDS}s"
-    figures = measure_outage(run, rate, options)
+def build_burst_options(rate: float, seconds: float) -> str:
+    """Return the options of `clast bench` for a burst from the failure on."""
+    period = f"--burst-after {seconds * HEALTHY_TIME_FRACTION:g}s --burst-duration {BURST_SECONDS}s"
+    return f"--burst-rate {BURST_FACTOR * rate:g} {period}"
+
+
+def evaluate_burst(figures: Figures, seconds: float) -> list[str]:
+    """Add the recovery time to `figures`, and return the missed targets."""
     late_end_times = [
         row["second"] + 1
         for row in figures["timeline"]
         if not is_within_limit(row.get("read_p99_ms", 0), MAX_P99_MS)
     ]
-    burst_end = burst_start + BURST_SECONDS
+    burst_end = seconds * HEALTHY_TIME_FRACTION + BURST_SECONDS
     figures["recovery_seconds"] = max([burst_end, *late_end_times]) - burst_end
-    run.check_target(
-        f"{P99_TARGET} in each second from {MAX_RECOVERY_SECONDS} s after the burst",
-        figures["recovery_seconds"] <= MAX_RECOVERY_SECONDS < run.seconds - burst_end,
-    )
+    if figures["recovery_seconds"] <= MAX_RECOVERY_SECONDS < seconds - burst_end:
+        return []
+    return [f"{P99_TARGET} in each second from {MAX_RECOVERY_SECONDS} s after the burst"]
+
+
+def run_burst(run: Run) -> None:
+    """`main` at --rate or 500 reads/s, with twice that rate for 10 s from the failure on."""
+    rate = run.rate or GOAL_RATE
+    figures = measure_outage(run, rate, build_burst_options(rate, run.seconds))
+    run.missed_targets += evaluate_burst(figures, run.seconds)

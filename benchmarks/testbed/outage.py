@@ -1,7 +1,6 @@
 """Failures of nodes in one site, and the progress of their repair."""
 
 import math
-import os
 import signal
 import subprocess
 import threading
@@ -66,10 +65,8 @@ def fail_nodes(testbed: Testbed, killed_count: int, paused_count: int) -> set[st
     signals = [signal.SIGKILL] * killed_count + [signal.SIGSTOP] * paused_count
     failed_nodes = testbed.list_node_names(OUTAGE_SITE)[: len(signals)]
     print_progress(f"Killing {killed_count} nodes of {OUTAGE_SITE}, and pausing {paused_count}")
-    with testbed.failure_lock:
-        testbed.failed_nodes.update(failed_nodes)
-        for name, number in zip(failed_nodes, signals, strict=True):
-            os.kill(testbed.servers[name].pid, number)
+    for name, number in zip(failed_nodes, signals, strict=True):
+        testbed.faults.fail_node(name, number)
     return set(failed_nodes)
 
 
