@@ -53,6 +53,8 @@ def store_files(testbed: Testbed, prefix: str, contents: Iterable[bytes]) -> Non
 @contextmanager
 def start_archive(run: Run, dataset: Dataset, cache_size: int) -> Iterator[Testbed]:
     with run.start_cluster(has_dataset=False, cache_size=str(cache_size)) as testbed:
+        # Moves of slots would add to the costs.
+        testbed.run_command("cluster", "set", "--rebalance=off")
         testbed.run_command("bucket", "create", BUCKET)
         testbed.run_command("bucket", "anonymous-read", BUCKET, "on")
         positions, stations = range(dataset.records_per_channel), range(dataset.station_count)
