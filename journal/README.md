@@ -28,6 +28,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [The transport](transport.md)
 - [Long links](long-links.md)
 - [Slow connections, and the limit above 500 reads/s](slow-connections.md)
+- [Uploads overflow a site's link](upload-pacing.md)
 - [Revocation, voting rights and key rotation](security.md)
 - [Only members may change a group](group-authorization.md)
 
@@ -68,6 +69,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Reading runs, and surviving overload](run-reads.md)
 - [Recoded reads](recoded-reads.md)
 - [Popular files saturate single disks](popular-files.md)
+- [One cache for all gateways](shared-cache.md)
 - [CPU time against its limit](cpu-roofline.md)
 - [The disk cache](disk-cache.md)
 - [Overload and slow clients](overload.md)
@@ -120,7 +122,6 @@ Each entry records one design decision: the problem, the options with their meas
 - [Volumes that stay unreconciled](unreconciled-volumes.md)
 - [A finalization destroys nothing](finalization-destroys-nothing.md)
 - [What cannot be ruled out is refused](refusing-what-cannot-be-ruled-out.md)
-- [A finalization destroys nothing](finalization-destroys-nothing.md)
 
 ## Structure and operation
 

@@ -21,6 +21,7 @@ mod gateway_verifier;
 mod handshake;
 mod link;
 mod method;
+mod pacer;
 mod payload;
 mod receive_clock;
 mod send_queue;

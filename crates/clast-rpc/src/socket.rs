@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, IoSlice},
+    sync::Arc,
     time::Duration,
 };
 
@@ -17,7 +18,7 @@ use tokio::{
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 
-use crate::{congestion::configure_congestion_control, frame::OutgoingFrame};
+use crate::{congestion::configure_congestion_control, frame::OutgoingFrame, pacer::Pacer};
 
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(15);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
@@ -70,22 +71,29 @@ impl Socket {
         let (reader, writer) = tokio::io::split(stream);
         Self {
             reader: SocketReader::new(Either::Right(reader)),
-            writer: SocketWriter::Encrypted(writer),
+            writer: SocketWriter::Encrypted(writer, None),
         }
     }
 }
 
 pub(crate) enum SocketWriter {
     Plain(OwnedWriteHalf),
-    Encrypted(WriteHalf<EncryptedStream>),
+    Encrypted(WriteHalf<EncryptedStream>, Option<Arc<Pacer>>),
 }
 
 impl SocketWriter {
+    /// Limits the later writes, unless the connection is plain and therefore stays on this machine.
+    pub fn attach_pacer(&mut self, pacer: Arc<Pacer>) {
+        if let Self::Encrypted(_, attached) = self {
+            *attached = Some(pacer);
+        }
+    }
+
     /// Ends the outgoing stream, which makes the peer close the connection.
     pub async fn shut_down(&mut self) -> io::Result<()> {
         match self {
             Self::Plain(writer) => writer.shutdown().await,
-            Self::Encrypted(writer) => writer.shutdown().await,
+            Self::Encrypted(writer, _) => writer.shutdown().await,
         }
     }
 
@@ -99,19 +107,26 @@ impl SocketWriter {
         }
         match self {
             Self::Plain(writer) => send_buffers(writer.as_ref(), &mut buffers).await,
-            Self::Encrypted(writer) => write_encrypted(writer, &mut buffers).await,
+            Self::Encrypted(writer, pacer) => {
+                write_encrypted(writer, pacer.as_deref(), &mut buffers).await
+            }
         }
     }
 }
 
 async fn write_encrypted(
     writer: &mut WriteHalf<EncryptedStream>,
+    pacer: Option<&Pacer>,
     mut remaining: &mut [IoSlice<'_>],
 ) -> io::Result<()> {
     while !remaining.is_empty() {
-        match writer.write_vectored(remaining).await? {
-            0 => return Err(io::ErrorKind::WriteZero.into()),
-            length => IoSlice::advance_slices(&mut remaining, length),
+        let length = writer.write_vectored(remaining).await?;
+        if length == 0 {
+            return Err(io::ErrorKind::WriteZero.into());
+        }
+        IoSlice::advance_slices(&mut remaining, length);
+        if let Some(pacer) = pacer {
+            pacer.wait_after_sending(length).await;
         }
     }
     writer.flush().await

@@ -18,7 +18,7 @@ use super::{
     call_table::{CallOutcome, CallProgress, CallTable},
 };
 use crate::{
-    CallError, Certificate, Identity, TransportError,
+    CallError, Certificate, Identity, Lane, Role, TransportError,
     frame::{FrameKind, OutgoingFrame},
     link::{Link, LinkReader, LinkWriter},
     receive_clock::ReceiveClock,
@@ -100,12 +100,19 @@ impl Connection {
         &self,
         endpoint: &Endpoint,
         peer: &Peer,
+        lane: Lane,
         queue: SendQueueReceiver,
     ) -> TransportError {
-        let (certificate, link) = match open_link(endpoint, peer).await {
+        let (certificate, mut link) = match open_link(endpoint, peer).await {
             Ok(opened) => opened,
             Err(error) => return error,
         };
+        let caller = endpoint.bundle.identity();
+        if (caller.role, lane) == (Role::Gateway, Lane::Bulk)
+            && certificate.identity.site != caller.site
+        {
+            link.writer.socket.attach_pacer(endpoint.pacer.clone());
+        }
         self.server
             .get_or_init(|| Arc::new(certificate.identity.clone()));
         // In its own task, because each poll takes a lock that all connections share.
@@ -126,6 +133,7 @@ impl Connection {
         loop {
             let frame = reader.read_frame().await?;
             clock.record_receipt();
+            endpoint.pacer.record_receipt(frame.wire_length());
             self.max_answered_call_id
                 .fetch_max(frame.call_id, Ordering::Relaxed);
             endpoint

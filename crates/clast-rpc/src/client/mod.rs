@@ -28,6 +28,7 @@ use crate::{
     TransportError,
     encoding::{DecodeError, decode, encode},
     frame::{FrameKind, IncomingFrame, OutgoingFrame},
+    pacer::Pacer,
     warm_up::WarmUp,
 };
 
@@ -114,6 +115,8 @@ struct Endpoint {
     bundle: Bundle,
     config: TransportConfig,
     server_role: Role,
+    /// For a gateway's connections to other sites on [`Lane::Bulk`].
+    pacer: Arc<Pacer>,
     sent_bytes: AtomicU64,
     received_bytes: AtomicU64,
 }
@@ -139,6 +142,7 @@ impl Client {
             bundle: bundle.clone(),
             config,
             server_role,
+            pacer: Arc::new(Pacer::new()),
             sent_bytes: AtomicU64::new(0),
             received_bytes: AtomicU64::new(0),
         };
@@ -298,7 +302,7 @@ impl Client {
             };
             tokio::select! {
                 () = remove_when_idle => {}
-                error = connection.run_until_failure(&endpoint, &key.0, queue) => {
+                error = connection.run_until_failure(&endpoint, &key.0, key.1, queue) => {
                     tracing::debug!(peer = %key.0, lane = ?key.1, %error, "connection closed");
                     connection.has_failed.store(true, Ordering::Relaxed);
                     // Removal comes first, so that a caller's retry opens a new connection.
