@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Run a scenario of the testbed on many machines, in real time. See docs/testbed.md."""
+"""Run a scenario of the testbed on many machines, in real time. See docs/performance.md."""
 
 import argparse
 import json

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measure Clast on emulated hard disks in six emulated sites. See docs/testbed.md."""
+"""Measure Clast on emulated hard disks in six emulated sites. See docs/performance.md."""
 
 import argparse
 import json

@@ -30,7 +30,7 @@ stalled disk does, stays suspect. Probing only when a volume is needed would mak
 
 ## Measurements
 
-[testbed.md](../docs/testbed.md#popular-data) has the result of `quake`, whose rate is 6.8 times that of 0.2.0. That gain includes the one of
+[figures-with-48-slots.md](figures-with-48-slots.md#popular-data) has the result of `quake`, whose rate is 6.8 times that of 0.2.0. That gain includes the one of
 [stripes](stripe-geometry.md). A run with `--gateway-options='--max-active-volumes 1'` would separate them, and has not been made.
 
 On 60 nodes, only the choice of unit rows changes. The one run of `main --rate 500 --seconds 40` had 34% steal time, and failed with 1,603 refused

@@ -52,7 +52,7 @@ were not read during a whole pass, which is the last column. The testbed figures
 
 ## Measurements
 
-[testbed.md](../docs/testbed.md#popular-data) has the figures. Their build preceded both fixes above and the
+[figures-with-48-slots.md](figures-with-48-slots.md#popular-data) has the figures. Their build preceded both fixes above and the
 [probing of suspects](active-volumes.md#restarts). In it, a read that bypassed the cache rewrote its runs and thereby deleted them. That and the
 bypasses themselves probably explain the lower hit rate of the closed loop, at 46% steal time, but no later run has confirmed it.
 The cache has not been measured on a real SSD.

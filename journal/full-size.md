@@ -107,6 +107,18 @@ So slowed clocks lower the median by 7 ms and the p99 by 18 ms, and raise the re
 The machine's utilization cannot tell whether it limited a run: beside compilers that kept it 98% busy, a factor of 6 gave a p99 of 158 ms at 500 reads/s, as an idle machine does. The testbed therefore measures how long its own threads waited for a
 processor, per timeslice and on the slowed clock. That run had 0.053 ms. The first limit was 0.5 ms, which accepted the last row above, although its CPU time per read shows a saturated machine. The limit is now 0.25 ms, which is a judgement from these few runs.
 
+The mean over a run then [missed five saturated seconds](popular-files.md#detours), so the limits now apply to each second. To test that, all processes of a run at 600 reads/s and a factor of 4 were confined to two cores for 8 real seconds.
+The two affected seconds had waits of 6.5 and 5.0 ms, and 181 of the 196 refusals. The next had 0.23 ms, and the others 0.02 to 0.09 ms. The busiest thread's figure now includes its waits.
+
+The comparison was repeated with the grid: `main --tenth --rate 500 --seconds 20`, alternately, on an otherwise idle machine.
+
+| Factor | Median | p90 | p99 | Disk ms | CPU ms | Repair, MB/s | Upload median, s |
+|---|---|---|---|---|---|---|---|
+| 1 | 69, 70 | 87, 90 | 114, 121 | 45.8, 46.3 | 18.1, 19.2 | 50, 51 | 1.3, 1.1 |
+| 4 | 57, 57 | 76, 73 | 111, 108 | 46.6, 45.9 | 15.2, 15.6 | 62, 62 | 1.5, 1.6 |
+
+Uploads are *slower* with slowed clocks, which was not explained. In a third pair the VM's host was busy: at 48% steal time the run in real time refused a quarter of its reads, and the slowed one had a p99 of 127 ms. The testbed rejected both.
+
 ### Memory and space
 
 | What | Before | Change | Result |

@@ -3,7 +3,7 @@
 ## Problem
 
 The disk queues cost a third of the read rate on loopback. The targets were 3.5 times MinIO's rate for 4 MiB reads, 3 times with TLS, and 25 times for 64 KiB.
-**All three are missed**; [performance.md](../docs/performance.md) has the figures. The guess was that stripes would restore the rate, since they
+**All three are missed**; [figures-with-48-slots.md](figures-with-48-slots.md) has the figures. The guess was that stripes would restore the rate, since they
 need 4 requests instead of 32. They gained 20%: 3,490 against 2,910 reads/s at depth 1.
 
 ## Counts

@@ -29,4 +29,4 @@ The runs with the window were at 620 reads/s, in a build with fault injection. T
 to be above the capacity of the 8 cores even before the failure, so the backlog grew throughout, to
 3 s after 45 s. It had no step at the start of repair, which moved 2.4 GiB and did not complete.
 Pacing cannot create capacity: the main number at twice MinIO's rate needs cheaper reads and writes.
-docs/performance.md has the runs at lower rates.
+[figures-with-48-slots.md](figures-with-48-slots.md) has the runs at lower rates.

@@ -18,7 +18,7 @@ several hundred machines that mostly run tunnels, so the test stayed below the l
 
 ## Result
 
-docs/performance.md has the figures, which are from a build shortly before commit `5b74297`. Throughput grew 5.1 times from one
+[figures-with-48-slots.md](figures-with-48-slots.md) has the figures, which are from a build shortly before commit `5b74297`. Throughput grew 5.1 times from one
 gateway to six, and reached 71% of plain TCP. No request failed in either outage.
 
 The tail at 240 reads/s missed 250 ms. The first guess was repair traffic, but without any failure or

@@ -37,13 +37,13 @@ These ran on a quieter machine with 32 cores. The runs at 650 reads/s lasted 30 
 The first comparison has five times the usual loss, because slow connections are otherwise too rare for a short run. The second also includes
 the first, third and fourth change, and the third includes the first two and a faster repair. Those two gains are therefore not isolated.
 
-`overload-disks` and the run on 600 nodes in [testbed.md](../docs/testbed.md#other-scenarios) used the build with the first four changes.
+`overload-disks` and the run on 600 nodes in [figures-with-48-slots.md](figures-with-48-slots.md#other-scenarios) used the build with the first four changes.
 
 A cache that prefers decoded runs was not built. It would hold much of the testbed's 214 MB of lost runs, and little of a real disk's.
 
 ## What limits the rate
 
-**`ed72444a` is the first commit that passed at 500 in three of three runs.** [testbed.md](../docs/testbed.md#results) has the figures.
+**`ed72444a` is the first commit that passed at 500 in three of three runs.** [figures-with-48-slots.md](figures-with-48-slots.md) has the figures.
 At 550 and 600, the processors are up to 98% busy during repair, and the disks about 85%. The emulators took a quarter of the busy time in a profile of that phase.
 Nearly all recoveries are global, because two failed nodes of a site of ten usually share a group.
 

@@ -32,7 +32,7 @@ The disk and link models are the prototype's, unchanged. With 0.2.0 as the serve
 | Disk time, seeks and traffic per 4 MiB read | 263 ms, 30, 3.6 MB | 268 ms, 30.5, 3.7 MB (3 GiB in 64 MiB volumes, 8 saturated cores) |
 | Disk time per 64 KiB read | 12.5 ms | 12.4 ms (2 GiB, 8 saturated cores). An earlier run with 0.5 GiB and 2 s of warm-up gave 19.7 |
 
-[testbed.md](../docs/testbed.md#results) compares 0.3.0 with 0.2.0. Reads and repair do not differ. The median PutObject beside reads rose from
+[figures-with-48-slots.md](figures-with-48-slots.md) compares 0.3.0 with 0.2.0. Reads and repair do not differ. The median PutObject beside reads rose from
 1.12 to 1.43 s, with ranges that do not overlap, and 8 writers fell from 448 to 389 MB/s, with ranges that do. Disk time and traffic per byte
 are the same, which suggests more sequential steps per upload, as [publication](publication.md) has. That cause was not isolated.
 

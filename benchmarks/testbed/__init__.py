@@ -1,1 +1,1 @@
-"""A cluster in six emulated sites with emulated hard disks. See docs/testbed.md."""
+"""A cluster in six emulated sites with emulated hard disks. See docs/performance.md."""
