@@ -19,6 +19,8 @@ use crate::types::Command;
 use crate::{GroupId, MachineError, ReadView, StateMachine, StoreError};
 
 const MAX_WATCH_DURATION: Duration = Duration::from_secs(600);
+/// A command up to this long is authorized without a blocking thread, which would cost more.
+const MAX_INLINE_COMMAND_LENGTH: usize = 16 << 10;
 
 /// The applied index and the state machine's response.
 type Response = Result<(u64, Payload), Refusal>;
@@ -78,6 +80,7 @@ pub(super) async fn execute_operation(
             check_command_length(&body).map_err(Refusal::Rejected)?;
             host.check_write_space(group, &instance)?;
             let active_format = instance.get_format_version();
+            let is_short = body.len() <= MAX_INLINE_COMMAND_LENGTH;
             // The copy returns the transport's buffer, which the log's tail would otherwise hold.
             let authorize = move || {
                 replica
@@ -85,8 +88,12 @@ pub(super) async fn execute_operation(
                     .authorize(&caller, &body, active_format)
                     .map(|()| Bytes::copy_from_slice(&body))
             };
-            return commit_command(&instance, Command::Machine(run_blocking(authorize).await?))
-                .await;
+            let command = if is_short {
+                authorize()
+            } else {
+                run_blocking(authorize).await
+            }?;
+            return commit_command(&instance, Command::Machine(command)).await;
         }
         Operation::RecordGroup(record) => {
             check_record(&host, &caller, &record).await?;
@@ -94,7 +101,7 @@ pub(super) async fn execute_operation(
         }
         Operation::GetCandidateTable => {
             instance.read_barrier.wait_until_current().await?;
-            return read_state(&instance, replica, 0, |machine, view| {
+            return read_state(&host, &instance, replica, 0, |machine, view| {
                 Ok(encode(&CandidateTable {
                     candidates: machine.list_candidates(view)?,
                     groups: list_groups(view)?,
@@ -125,9 +132,13 @@ pub(super) async fn execute_operation(
         }
         return Err(Refusal::from_transient("injected query failure"));
     }
-    read_state(&instance, replica, min_index, move |machine, view| {
-        machine.query(&caller, &body, view)
-    })
+    read_state(
+        &host,
+        &instance,
+        replica,
+        min_index,
+        move |machine, view| machine.query(&caller, &body, view),
+    )
     .await
 }
 
@@ -172,6 +183,7 @@ async fn check_record(host: &Host, caller: &Identity, record: &GroupRecord) -> R
 }
 
 async fn read_state(
+    host: &Host,
     instance: &Instance,
     replica: Arc<Replica>,
     min_index: u64,
@@ -179,7 +191,7 @@ async fn read_state(
 ) -> Response {
     // The state may have stalled below the index that the caller waited for.
     instance.check_state()?;
-    run_blocking(move || {
+    let query = move || {
         let _operation = replica.store.activity.begin_operation(OperationKind::Query);
         let view = replica.store.get_view();
         let applied_index = view.get_applied_index();
@@ -201,6 +213,6 @@ async fn read_state(
             _ => {}
         }
         Ok((applied_index, result?.into()))
-    })
-    .await
+    };
+    host.query_threads.run_query(query).await
 }

@@ -14,6 +14,7 @@ mod leader;
 mod leadership;
 mod monitor;
 mod probe;
+mod query_threads;
 mod recovery;
 mod reopen;
 mod replica_starter;
@@ -123,6 +124,7 @@ impl RaftHost {
             rebuild_causes: RwLock::default(),
             replica_set_lock: Mutex::default(),
             disk: disk::DiskState::default(),
+            query_threads: query_threads::QueryThreads::default(),
             runtime: tokio::runtime::Handle::current(),
             failure: SetOnce::new_with(failure),
             is_stopping: AtomicBool::new(false),
@@ -183,6 +185,7 @@ struct Host {
     /// Serializes the creation and deletion of replicas.
     replica_set_lock: Mutex<()>,
     disk: disk::DiskState,
+    query_threads: query_threads::QueryThreads,
     runtime: tokio::runtime::Handle,
     failure: SetOnce<String>,
     /// Set before `shutdown`, while the node still votes but should not lead.
