@@ -36,7 +36,7 @@ pub struct NodeData {
     pub recovery_epoch: Option<u32>,
 }
 
-/// When voters are replaced, groups are cold-started, logs are compacted and replicas are verified.
+/// When voters are replaced, groups are cold-started, logs are compacted and replicas are verified or copied.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
     /// How long a voter must be unreachable before the leader replaces it.
@@ -47,6 +47,8 @@ pub struct Timing {
     pub retained_entry_count: u64,
     /// The pause between two scrubs, or two comparisons, of a small replica.
     pub min_verification_interval: Duration,
+    /// The bytes per second at which the node sends copies of its replicas, all together.
+    pub copy_rate: u64,
 }
 
 impl Default for Timing {
@@ -56,6 +58,7 @@ impl Default for Timing {
             cold_start_grace_period: Duration::from_secs(5),
             retained_entry_count: 5_000,
             min_verification_interval: Duration::from_secs(60),
+            copy_rate: 64 << 20,
         }
     }
 }

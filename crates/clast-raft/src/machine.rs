@@ -13,7 +13,7 @@ use crate::types::Member;
 
 /// A deterministic state machine that keeps all of its state in the group's key-value store.
 ///
-/// Methods are called on blocking threads.
+/// Every method but `authorize` is called on a blocking thread.
 pub trait StateMachine: Send + Sync + 'static {
     /// Checks on the leader, before anything is logged, that `caller` may propose `command`, and
     /// that the group's `active_format` can store it.

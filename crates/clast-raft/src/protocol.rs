@@ -17,10 +17,10 @@ use crate::GroupId;
 use crate::directory::GroupRecord;
 use crate::fences::FenceTicket;
 use crate::plan::space::SpaceLevel;
-use crate::storage::RangeDigest;
+use crate::storage::{ExportDescription, RangeDigest, RowChunk};
 use crate::types::{
-    BootstrapId, LeadershipId, LogId, Member, Members, ReplicaId, SnapshotMeta, StoredMembership,
-    TypeConfig, Vote,
+    BootstrapId, Entry, LeadershipId, LogId, Member, Members, ReplicaId, SnapshotMeta,
+    StoredMembership, TypeConfig, Vote,
 };
 
 /// Why a node did not carry out a request.
@@ -63,7 +63,47 @@ pub(crate) struct RequestVote {
     pub is_pre_vote: bool,
 }
 
-/// Consecutive rows of a snapshot.
+/// Makes a replica take one step towards `log_id`, which the leader with `vote` has applied. The
+/// response is the replica's vote once it has applied that entry too.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CatchUp {
+    pub vote: Vote,
+    pub log_id: LogId,
+    /// The members to copy from, the preferred one first.
+    pub sources: Vec<Member>,
+}
+
+/// A message to the source of a copy, under whichever ID it runs, if any.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ForSource<T> {
+    pub group: GroupId,
+    pub bootstrap_id: BootstrapId,
+    pub message: T,
+}
+
+/// Asks for an export that includes the entry at `min_index`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OpenExport {
+    pub min_index: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadExport {
+    pub export_id: u64,
+    pub start_key: Bytes,
+}
+
+/// Asks for a batch of committed entries.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadLog {
+    pub start_index: u64,
+}
+
+/// Says that the caller has caught up.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReleaseExport {}
+
+/// Consecutive rows of a snapshot. Sent only before [`clast_rpc::FormatVersion::REPLICA_EXPORTS`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SnapshotChunk {
     pub transfer_id: u64,
@@ -391,10 +431,15 @@ define_methods! {
     105, Control, VOTERS, Addressed<Campaign> => ();
     106, Control, VOTERS, Addressed<ComputeDigest> => Option<RangeDigest>;
     107, Control, VOTERS, Addressed<RangeVerdict> => ();
+    108, Bulk, VOTERS, Addressed<CatchUp> => Option<Vote>;
     110, Control, VOTERS, StartReplica => ReplicaId;
     111, Control, VOTERS, Initialize => ();
     112, Control, VOTERS, Fence => ReplicaReport;
     113, Control, VOTERS, Resume => ();
+    115, Bulk, VOTERS, ForSource<OpenExport> => ExportDescription;
+    116, Bulk, VOTERS, ForSource<ReadExport> => RowChunk;
+    117, Bulk, VOTERS, ForSource<ReadLog> => Vec<Entry>;
+    118, Control, VOTERS, ForSource<ReleaseExport> => ();
     120, Control, ALL_ROLES, Inspect => NodeReport;
     121, Control, ALL_ROLES, Execute => u64, CANCELLABLE;
     130, Control, GATEWAYS, DescribeHost => HostReport;

@@ -77,13 +77,15 @@ impl FormatVersion {
     pub const SHARED_CACHE: Self = Self(24);
     /// The drain of single disks, their block devices, and the records of drains and removals.
     pub const DISK_DRAINS: Self = Self(25);
+    /// A replica that is behind the leader's log copies the export of another member.
+    pub const REPLICA_EXPORTS: Self = Self(26);
 
     /// The oldest version in which a cluster runs. A peer that does not support it is refused, so a
     /// gateway activates it without asking. Earlier versions remain only in stored data and logs.
     pub const OLDEST_RUNNING: Self = Self::V18;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::DISK_DRAINS;
+    pub const LATEST: Self = Self::REPLICA_EXPORTS;
 }
 
 impl fmt::Display for FormatVersion {

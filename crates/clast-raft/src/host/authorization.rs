@@ -23,10 +23,20 @@ impl Host {
         if name == self.member.name || replica.renew_caller(name) {
             return Ok(());
         }
+        self.check_membership(replica, name).await?;
+        replica.record_caller(name);
+        Ok(())
+    }
+
+    /// Checks that the node `name` is a member now. The last authorized caller stays so.
+    pub(super) async fn check_membership(
+        &self,
+        replica: &Replica,
+        name: &str,
+    ) -> Result<(), Refusal> {
         if !replica.is_known_member(name).await? && !self.confirm_member(replica, name).await? {
             return Err(Refusal::Unavailable(describe_refusal(replica.group, name)));
         }
-        replica.record_caller(name);
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clast_common::task::run_blocking;
+use clast_common::task::{run_blocking, start_detached_task};
 use clast_rpc::{Identity, Method, Payload, Role, Router};
 use openraft::raft::VoteResponse;
 use tokio_util::task::AbortOnDropHandle;
@@ -17,11 +17,12 @@ use super::execute::execute_operation;
 use crate::GroupId;
 use crate::directory::get_group;
 use crate::protocol::{
-    Addressed, DescribeHost, Fence, FenceGroup, Initialize, Inspect, NodeReport, Refusal,
-    RequestVote, RestoreGroup, Resume, StartReplica,
+    Addressed, CatchUp, DescribeHost, Fence, FenceGroup, ForSource, Initialize, Inspect,
+    NodeReport, OpenExport, ReadExport, ReadLog, Refusal, ReleaseExport, RequestVote, RestoreGroup,
+    Resume, StartReplica,
 };
 use crate::replica::{Instance, Replica};
-use crate::types::{Member, TypeConfig};
+use crate::types::{Member, TypeConfig, Vote};
 
 pub(super) fn register_methods(host: &Arc<Host>, router: &mut Router) {
     let mut registry = Registry { host, router };
@@ -42,6 +43,22 @@ pub(super) fn register_methods(host: &Arc<Host>, router: &mut Router) {
         .add_message(|replica, _, message| async move { replica.compute_digest(message).await });
     registry
         .add_message(|replica, _, message| async move { replica.record_verdict(message).await });
+    registry.add_method(handle_catch_up);
+    registry.add_source_message(|_, replica, name, message: OpenExport| {
+        replica.open_export(name, message)
+    });
+    registry.add_source_message(|host, replica, name, message: ReadExport| async move {
+        let chunk = replica.read_export(name, message).await?;
+        host.throttle_copy(chunk.compressed_rows.len()).await;
+        Ok(chunk)
+    });
+    registry.add_source_message(|_, replica, name, message: ReadLog| async move {
+        replica.read_log(&name, message).await
+    });
+    registry.add_source_message(|_, replica, name, ReleaseExport {}| async move {
+        replica.release_export(&name);
+        Ok(())
+    });
     registry.add_method(handle_inspect);
     registry.add_method(|host, caller, request: StartReplica| async move {
         host.handle_start_replica(&caller.name, request).await
@@ -130,6 +147,35 @@ impl Registry<'_> {
             handler(replica, instance, request.message).await
         });
     }
+
+    /// Registers a message to the source of a copy. `handler` gets the caller's name.
+    fn add_source_message<T, F>(&mut self, handler: fn(Arc<Host>, Arc<Replica>, String, T) -> F)
+    where
+        T: Send + Sync + 'static,
+        ForSource<T>: Method<Error = Refusal>,
+        F: Future<Output = Result<<ForSource<T> as Method>::Response, Refusal>> + Send + 'static,
+    {
+        self.add_method(move |host, caller, request: ForSource<T>| async move {
+            let replica = host.find_copy_source(&request, &caller.name).await?;
+            handler(host, replica, caller.name.clone(), request.message).await
+        });
+    }
+}
+
+async fn handle_catch_up(
+    host: Arc<Host>,
+    caller: Arc<Identity>,
+    request: Addressed<CatchUp>,
+) -> Result<Option<Vote>, Refusal> {
+    let (replica, instance) = find_target(&host, &request).await?;
+    host.authorize_member(&replica, &caller.name).await?;
+    let copy_rate = host.config.timing.copy_rate;
+    start_detached_task(async move {
+        replica
+            .catch_up(&instance, request.message, copy_rate)
+            .await
+    })
+    .await
 }
 
 async fn find_target<T>(

@@ -4,6 +4,7 @@ mod authorization;
 mod bootstrap;
 mod catalogs;
 mod comparison;
+mod copies;
 mod damage;
 mod disk;
 mod execute;
@@ -124,6 +125,7 @@ impl RaftHost {
             rebuild_causes: RwLock::default(),
             replica_set_lock: Mutex::default(),
             disk: disk::DiskState::default(),
+            copy_traffic: copies::CopyTraffic::default(),
             query_threads: query_threads::QueryThreads::default(),
             runtime: tokio::runtime::Handle::current(),
             failure: SetOnce::new_with(failure),
@@ -185,6 +187,7 @@ struct Host {
     /// Serializes the creation and deletion of replicas.
     replica_set_lock: Mutex<()>,
     disk: disk::DiskState,
+    copy_traffic: copies::CopyTraffic,
     query_threads: query_threads::QueryThreads,
     runtime: tokio::runtime::Handle,
     failure: SetOnce<String>,

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Host;
+use super::copies::{MAX_RETAINED_ENTRY_COUNT, expire_copies};
 use super::leader::lead_group;
 use super::recovery::recover_replica;
 use super::reopen::{can_reopen, reopen_replica};
@@ -23,9 +24,8 @@ use crate::types::TypeConfig;
 const SUPERVISION_INTERVAL: Duration = Duration::from_secs(1);
 /// The range of milliseconds between the end of a lease and a follower's campaign.
 const CAMPAIGN_DELAY_MS: std::ops::Range<u64> = 50..1000;
-/// A leader keeps up to this many entries for a member that is catching up. At 500 entries a
-/// second they outlast a snapshot transfer of an hour.
-const MAX_RETAINED_ENTRY_COUNT: u64 = 2_000_000;
+/// One purge removes at most this many entries, because appends wait for it.
+const MAX_PURGE_LENGTH: u64 = 20_000;
 
 /// A leader that no quorum has answered for this long resigns. If it can send but not receive, its
 /// heartbeats would otherwise prevent an election forever.
@@ -39,6 +39,9 @@ pub(super) async fn supervise_replica(host: Arc<Host>, replica: Arc<Replica>) {
         replica
             .closed
             .run_until_cancelled(start_elections(&replica)),
+        replica
+            .closed
+            .run_until_cancelled(expire_copies(&host, &replica)),
         replica
             .closed
             .run_until_cancelled(scrub_periodically(&replica, &host.config.timing))
@@ -128,8 +131,13 @@ async fn supervise_instances(host: &Arc<Host>, replica: &Replica) -> bool {
                 }
             }
             instance.update_election_switch();
-            let compaction =
-                compact_log(&instance, &metrics, host.config.timing.retained_entry_count).await;
+            let compaction = compact_log(
+                replica,
+                &instance,
+                &metrics,
+                host.config.timing.retained_entry_count,
+            )
+            .await;
             match metrics.running_state.and(compaction) {
                 Ok(()) | Err(Fatal::Stopped) => {}
                 Err(Fatal::StorageError(error)) => {
@@ -183,8 +191,9 @@ async fn diagnose_failure(replica: &Replica) -> bool {
 }
 
 /// Purges all but `retained_count` applied entries once there are twice as many, unless a member
-/// that is reachable or in maintenance still needs them, or is receiving a snapshot.
+/// that is reachable or in maintenance still needs them, or they follow the export.
 async fn compact_log(
+    replica: &Replica,
     instance: &Instance,
     metrics: &RaftMetrics<TypeConfig>,
     retained_count: u64,
@@ -192,7 +201,8 @@ async fn compact_log(
     let purge_index = metrics
         .last_applied
         .next_index()
-        .saturating_sub(retained_count + 1);
+        .saturating_sub(retained_count + 1)
+        .min(replica.get_exported_index().unwrap_or(u64::MAX));
     let purgeable_count = purge_index.saturating_sub(metrics.purged.next_index());
     let retains_log = instance.retains_log.load(Ordering::Relaxed);
     let is_needed = metrics.replication.iter().flatten().any(|(id, matched)| {
@@ -208,6 +218,7 @@ async fn compact_log(
     {
         return Ok(());
     }
+    let purge_index = purge_index.min(metrics.purged.next_index() + MAX_PURGE_LENGTH);
     // openraft purges no further than its last snapshot, so this purge may take a second round.
     instance.raft.trigger().snapshot().await?;
     instance.raft.trigger().purge_log(purge_index).await

@@ -309,6 +309,33 @@ fn dead_and_restarted_voters_are_replaced_together() {
 }
 
 #[test]
+fn restarted_learner_stays_a_member_until_its_node_has_a_new_id() {
+    let (mut member_states, mut candidate_table) = (Vec::new(), build_candidate_table(60));
+    converge_group(GroupId::Cluster, &mut member_states, &mut candidate_table);
+    member_states[0].health = Health::Dead;
+    let planner = VoterPlanner::new(GroupId::Cluster, VOTER_COUNT, &candidate_table);
+    let Some(Step::AddLearners(members)) = planner.plan_step(&member_states, |_| false) else {
+        panic!("the dead voter is not replaced");
+    };
+    let build_learner = |id: u64, health| MemberState {
+        id: id.into(),
+        member: members[0].clone(),
+        is_voter: false,
+        health,
+        is_caught_up: false,
+        lacks_space: false,
+    };
+    member_states.push(build_learner(1, Health::Restarted));
+    let step = planner.plan_step(&member_states, |_| false);
+    assert_eq!(step, Some(Step::AddLearners(members.clone())));
+    for (health, removed_id) in [(Health::Responsive, 1), (Health::Restarted, 2)] {
+        let member_states = [&member_states[..], &[build_learner(2, health)]].concat();
+        let step = planner.plan_step(&member_states, |_| false);
+        assert_eq!(step, Some(Step::RemoveLearners([removed_id.into()].into())));
+    }
+}
+
+#[test]
 fn voters_in_maintenance_are_awaited_while_two_more_may_fail() {
     for (absent_count, is_up, expected_dead_count) in [(9, false, 1), (10, false, 10), (2, true, 2)]
     {

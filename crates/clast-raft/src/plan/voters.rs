@@ -238,8 +238,17 @@ impl VoterPlanner {
         is_excluded: impl Fn(&str) -> bool,
     ) -> Option<Step> {
         let selected = self.select_members(member_states, is_excluded);
+        // A node that is in no membership deletes its replica, and with it a partial copy. A restarted
+        // learner therefore stays until its node has another ID.
+        let has_successor = |learner: &MemberState| {
+            member_states.iter().any(|other| {
+                other.member.name == learner.member.name
+                    && (other.is_voter || (other.health, other.id) < (learner.health, learner.id))
+            })
+        };
         let is_obsolete = |member_state: &&MemberState| {
-            matches!(member_state.health, Health::Restarted | Health::Dead)
+            member_state.health == Health::Dead
+                || (member_state.health == Health::Restarted && has_successor(member_state))
                 || !selected
                     .iter()
                     .any(|member| member.name == member_state.member.name)
@@ -269,7 +278,7 @@ impl VoterPlanner {
             let member_state = member_states
                 .iter()
                 .filter(|member_state| member_state.member.name == member.name)
-                .min_by_key(|member_state| member_state.is_voter);
+                .min_by_key(|member_state| (member_state.is_voter, member_state.health));
             member_state.is_none_or(|member_state| match member_state.health {
                 Health::Restarted => true,
                 Health::Dead => member_state.member.address != member.address,

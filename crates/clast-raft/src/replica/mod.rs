@@ -6,6 +6,8 @@
 
 mod append_stream;
 mod comparison;
+mod copy_source;
+mod copy_target;
 #[cfg(feature = "fault-injection")]
 mod faults;
 mod identity;
@@ -39,6 +41,8 @@ use crate::storage::{
 };
 use crate::types::{BootstrapId, LogId, ReplicaId};
 use crate::{GroupId, Machines, StateMachine};
+use copy_source::CopySource;
+use copy_target::CopyTarget;
 pub(crate) use identity::ReplicaIdentity;
 use identity::{ComparisonResult, DELETION_FILE, IDENTITY_FILE};
 pub(crate) use instance::{Instance, LEADER_LEASE};
@@ -72,6 +76,8 @@ pub(crate) struct Replica {
     lifecycle: Mutex<Lifecycle>,
     instance: RwLock<Option<Arc<Instance>>>,
     members: parking_lot::Mutex<KnownMembers>,
+    copy_source: Arc<CopySource>,
+    copy_target: Arc<Mutex<CopyTarget>>,
 }
 
 impl Replica {
@@ -126,16 +132,21 @@ impl Replica {
         peers: Arc<Peers>,
     ) -> Result<Self, StoreError> {
         let store_directory = directory.join(STORE_DIRECTORY);
-        let (store, log) = run_blocking(move || {
+        let (store, log, copy_source, copy_target) = run_blocking(move || {
             let store = Arc::new(Store::open(&store_directory)?);
-            LogStore::open(store.clone()).map(|log| (store, log))
+            let (source, target) = (CopySource::open(&store), CopyTarget::open(&store)?);
+            LogStore::open(store.clone()).map(|log| (store, log, source, target))
         })
         .await?;
         let machine = match identity.group {
             GroupId::Cluster => machines.cluster.clone(),
             GroupId::Catalog(_) => machines.catalog.clone(),
         };
-        Ok(Self::new(directory, identity, machine, store, log, peers))
+        Ok(Self {
+            copy_source: Arc::new(copy_source),
+            copy_target: Arc::new(Mutex::new(copy_target)),
+            ..Self::new(directory, identity, machine, store, log, peers)
+        })
     }
 
     fn new(
@@ -163,6 +174,8 @@ impl Replica {
             }),
             instance: RwLock::default(),
             members: parking_lot::Mutex::default(),
+            copy_source: Arc::default(),
+            copy_target: Arc::default(),
         };
         if is_divergent {
             replica.record_divergence();

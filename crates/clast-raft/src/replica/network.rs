@@ -1,10 +1,11 @@
 //! openraft's network over clast-rpc. It also records which members fail to answer, and why.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use clast_rpc::{CallError, Method};
+use clast_rpc::{CallError, FormatVersion, Method};
 use futures::Stream;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
@@ -22,9 +23,9 @@ use tokio::sync::watch;
 use super::append_stream::{AppendStream, Deliveries, Follower};
 use crate::GroupId;
 use crate::peers::Peers;
-use crate::protocol::{Addressed, InstallSnapshot, Refusal, RequestVote, SnapshotChunk};
+use crate::protocol::{Addressed, CatchUp, InstallSnapshot, Refusal, RequestVote, SnapshotChunk};
 use crate::storage::{SnapshotData, SnapshotReader, Store};
-use crate::types::{Member, ReplicaId, TypeConfig, Vote};
+use crate::types::{Member, ReplicaId, SnapshotMeta, TypeConfig, Vote, collect_voters};
 
 /// Replaces openraft's deadline of one heartbeat interval, which a slow fsync exceeds.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -119,6 +120,44 @@ impl MemberClient {
             is_pre_vote,
         };
         Ok(self.send_message(message, MESSAGE_TIMEOUT).await?)
+    }
+
+    /// Lists the responsive followers in the member's site, and then the leader.
+    fn list_copy_sources(&self, vote: Vote, meta: &SnapshotMeta) -> Vec<Member> {
+        let leader_id = vote.leader_id.node_id;
+        let mut followers = collect_voters(&meta.last_membership);
+        followers.retain(|id, voter| {
+            *id != leader_id
+                && voter.site == self.member.site
+                && voter.name != self.member.name
+                && !self.network.failures.lock().contains_key(id)
+        });
+        let mut sources = Vec::from_iter(followers.into_values());
+        // Different members prefer different sources.
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        sources.sort_by_key(|source| hasher.hash_one((&self.member.name, &source.name)));
+        sources.extend(meta.last_membership.get_node(&leader_id).cloned());
+        sources
+    }
+
+    /// Makes the member copy from other replicas, until it has applied the last entry of `meta`.
+    async fn request_copy(
+        &self,
+        vote: Vote,
+        meta: SnapshotMeta,
+    ) -> Result<SnapshotResponse<TypeConfig>, Unreachable<TypeConfig>> {
+        let log_id = (meta.last_log_id)
+            .ok_or_else(|| Unreachable::from_string("the snapshot has no entry"))?;
+        loop {
+            let request = CatchUp {
+                vote,
+                log_id,
+                sources: self.list_copy_sources(vote, &meta),
+            };
+            if let Some(vote) = self.send_message(request, SNAPSHOT_MESSAGE_TIMEOUT).await? {
+                return Ok(SnapshotResponse::new(vote));
+            }
+        }
     }
 
     async fn send_snapshot(
@@ -231,9 +270,17 @@ impl RaftNetworkV2<TypeConfig> for MemberClient {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
+        let transfer = async {
+            if self.network.peers.rpc.get_active_format() < FormatVersion::REPLICA_EXPORTS {
+                return self.send_snapshot(vote, snapshot).await;
+            }
+            // The view would keep every later memtable in memory.
+            drop(snapshot.snapshot);
+            self.request_copy(vote, snapshot.meta).await
+        };
         tokio::select! {
             closed = cancel => Err(closed.into()),
-            result = self.send_snapshot(vote, snapshot) => Ok(result?),
+            result = transfer => Ok(result?),
         }
     }
 }

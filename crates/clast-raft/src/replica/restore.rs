@@ -67,7 +67,7 @@ impl Replica {
             .write(&self.directory)
             .await
             .map_err(Refusal::from_transient)?;
-        let successor = Self::new(
+        let mut successor = Self::new(
             self.directory.clone(),
             identity,
             self.machine.clone(),
@@ -75,6 +75,8 @@ impl Replica {
             self.log.clone(),
             self.peers.clone(),
         );
+        successor.copy_source = self.copy_source.clone();
+        successor.copy_target = self.copy_target.clone();
         successor.start_instance(id, None).await?;
         self.closed.cancel();
         Ok(successor)

@@ -45,26 +45,34 @@ impl ReadView {
     }
 
     pub(crate) fn compute_digest(&self, range: &RowRange) -> Result<RangeDigest, StoreError> {
-        let (mut hasher, mut size, mut end_key) = (Xxh3Default::new(), 0, None);
-        for row in scan_rows(self, &range.start_key) {
-            let (key, value) = row?;
-            for bytes in [&key, &value] {
-                hasher.update(&(bytes.len() as u64).to_le_bytes());
-                hasher.update(bytes);
-                size += bytes.len() as u64;
-            }
-            if size >= range.size {
-                end_key = Some([&key[..], &[0]].concat().into());
-                break;
-            }
-        }
-        let hash = hasher.digest128();
-        Ok(RangeDigest { hash, end_key })
+        hash_rows(scan_rows(self, &range.start_key), range.size)
     }
 }
 
+/// Hashes `rows` up to and including the one at which they reach `max_size` bytes.
+pub(super) fn hash_rows(
+    rows: impl Iterator<Item = fjall::Result<fjall::KvPair>>,
+    max_size: u64,
+) -> Result<RangeDigest, StoreError> {
+    let (mut hasher, mut size, mut end_key) = (Xxh3Default::new(), 0, None);
+    for row in rows {
+        let (key, value) = row?;
+        for bytes in [&key, &value] {
+            hasher.update(&(bytes.len() as u64).to_le_bytes());
+            hasher.update(bytes);
+            size += bytes.len() as u64;
+        }
+        if size >= max_size {
+            end_key = Some([&key[..], &[0]].concat().into());
+            break;
+        }
+    }
+    let hash = hasher.digest128();
+    Ok(RangeDigest { hash, end_key })
+}
+
 impl Store {
-    /// Keeps the current state, which ends with `step`, until the next step.
+    /// Keeps the current state, which ends with `step`, until it is hashed or the next step.
     pub(super) fn pin_range(&self, step: ComparisonStep) {
         let view = self.get_view();
         self.pinned_range.send_replace(PinnedRange {
@@ -73,12 +81,14 @@ impl Store {
         });
     }
 
-    /// Waits for the step at log index `index`. Returns its range and state, unless a later step
-    /// has replaced them.
+    /// Waits for the step at log index `index`. Takes its range and state, unless a later step
+    /// has replaced them. The state keeps every later memtable in memory, so it is returned only once.
     pub(crate) async fn wait_for_range(&self, index: u64) -> Option<(RowRange, ReadView)> {
         let mut receiver = self.pinned_range.subscribe();
-        let pinned = receiver.wait_for(|pinned| pinned.index >= index).await;
-        let pinned = pinned.ok().filter(|pinned| pinned.index == index)?;
-        pinned.rows.clone()
+        drop(receiver.wait_for(|pinned| pinned.index >= index).await);
+        let mut rows = None;
+        (self.pinned_range)
+            .send_modify(|pinned| rows = pinned.rows.take_if(|_| pinned.index == index));
+        rows
     }
 }

@@ -71,6 +71,11 @@ pub(crate) async fn write_file(
     replace_file(path, frame_value(&encode(value))).await
 }
 
+/// Like [`write_file`], but blocks.
+pub(super) fn write_file_blocking(path: &Path, value: &impl Serialize) -> Result<(), StoreError> {
+    write_atomically(path, &frame_value(&encode(value)), true).map_err(StoreError::for_path(path))
+}
+
 async fn replace_file(path: &Path, bytes: Vec<u8>) -> Result<(), StoreError> {
     let owned_path = path.to_owned();
     run_blocking(move || write_atomically(&owned_path, &bytes, true))

@@ -45,6 +45,36 @@ impl LogStore {
         })
     }
 
+    pub(crate) fn get_vote(&self) -> Option<Vote> {
+        *self.vote.lock()
+    }
+
+    /// Reads a batch of consecutive applied entries. It is empty unless it starts at `start_index`.
+    pub(crate) async fn read_applied_entries(&self, start_index: u64) -> io::Result<Vec<Entry>> {
+        let Some(applied) = self.store.read_applied_log_id().await? else {
+            return Ok(Vec::new());
+        };
+        // Until the purge that follows the installation of a state, the log may have entries that
+        // were never committed. It then lacks the last applied one.
+        let last_entries = self
+            .read_entries(applied.index..applied.index + 1, 0)
+            .await?;
+        let purged_log_id = self.clone().get_log_state().await?.last_purged_log_id;
+        if last_entries.first().map(|entry| entry.log_id) != Some(applied)
+            || start_index < purged_log_id.next_index()
+        {
+            return Ok(Vec::new());
+        }
+        let range = start_index..applied.index + 1;
+        let entries = self
+            .read_entries(range.clone(), REPLICATION_BATCH_SIZE)
+            .await?;
+        // A concurrent purge leaves a gap.
+        let consecutive = (entries.into_iter().zip(range))
+            .map_while(|(entry, index)| (entry.log_id.index == index).then_some(entry));
+        Ok(consecutive.collect())
+    }
+
     fn submit_write(&self, write: LogWrite, callback: IOFlushed<TypeConfig>) -> io::Result<()> {
         self.writer
             .send((write, callback))
@@ -156,7 +186,7 @@ impl RaftLogReader<TypeConfig> for LogStore {
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
-        Ok(*self.vote.lock())
+        Ok(self.get_vote())
     }
 }
 

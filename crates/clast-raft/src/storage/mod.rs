@@ -4,9 +4,11 @@ mod activity;
 mod ballast;
 mod damage;
 mod digest;
+mod export;
 #[cfg(feature = "fault-injection")]
 mod faults;
 mod file;
+mod import;
 mod log;
 mod log_check;
 mod log_writer;
@@ -26,10 +28,12 @@ pub(crate) use activity::{Activity, OperationKind, STALL_TIMEOUT};
 pub(crate) use ballast::{BALLAST_FILE, release_ballast, resize_ballast};
 pub(crate) use damage::Severity;
 pub(crate) use digest::{ComparisonStep, RangeDigest, RowRange};
+pub(crate) use export::{Export, ExportDescription, RowChunk};
 pub(crate) use file::{
     add_missing_checksum, create_directory, move_directory, probe_write, read_file, remove_file,
     write_file,
 };
+pub(crate) use import::{Import, ImportProgress};
 pub(crate) use log::LogStore;
 pub(crate) use scrub::{list_directory, measure_tables, verify_files};
 pub(crate) use snapshot::{SnapshotData, SnapshotReader, SnapshotReceiver};

@@ -2,6 +2,9 @@
 //!
 //! The sender iterates over a view of its state. The receiver ingests the rows into a new keyspace,
 //! bypassing the journal, and installation switches to that keyspace with one durable write.
+//!
+//! A view keeps every later memtable in memory, and a stream cannot be resumed. Replicas therefore
+//! use [`SnapshotReader`] and [`SnapshotReceiver`] only until the format of exports is active.
 
 use std::sync::Arc;
 
@@ -16,9 +19,9 @@ use super::store::{STATE_KEYSPACE, open_keyspace};
 use super::{ReadView, Severity, Store, StoreError};
 
 /// A chunk ends with the row that reaches this size.
-const CHUNK_SIZE: usize = 4 << 20;
+pub(super) const CHUNK_SIZE: usize = 4 << 20;
 
-type Rows = Vec<(Bytes, Bytes)>;
+pub(super) type Rows = Vec<(Bytes, Bytes)>;
 
 /// A handle to a complete state.
 pub(crate) enum SnapshotData {
@@ -34,14 +37,23 @@ pub(super) fn scan_rows(
     view.snapshot
         .range(&view.keyspace, start_key..)
         .map(fjall::Guard::into_inner)
-        .filter_ok(|(key, _)| !key.starts_with(STATE_RING_PREFIX))
+        .filter_ok(is_shared_row)
 }
 
-/// A received state in its own keyspace, which is deleted unless it is installed.
+pub(super) fn is_shared_row((key, _): &KvPair) -> bool {
+    !key.starts_with(STATE_RING_PREFIX)
+}
+
+pub(super) fn generate_keyspace_name() -> String {
+    format!("{STATE_KEYSPACE}-{:016x}", rand::random::<u64>())
+}
+
+/// A received state in its own keyspace.
 pub(crate) struct StagedState {
     keyspace: Keyspace,
     store: Arc<Store>,
-    is_installed: bool,
+    /// Whether dropping this deletes the keyspace.
+    owns_keyspace: bool,
 }
 
 impl StagedState {
@@ -49,11 +61,10 @@ impl StagedState {
         store: Arc<Store>,
         rows: impl Iterator<Item = fjall::Result<KvPair>>,
     ) -> Result<Self, StoreError> {
-        let name = format!("{STATE_KEYSPACE}-{:016x}", rand::random::<u64>());
         let staged = Self {
-            keyspace: open_keyspace(&store.database, &name)?,
+            keyspace: open_keyspace(&store.database, &generate_keyspace_name())?,
             store,
-            is_installed: false,
+            owns_keyspace: true,
         };
         let mut ingestion = staged.keyspace.start_ingestion()?;
         for row in rows {
@@ -64,15 +75,23 @@ impl StagedState {
         Ok(staged)
     }
 
+    pub(super) fn borrow_keyspace(store: Arc<Store>, keyspace: Keyspace) -> Self {
+        Self {
+            keyspace,
+            store,
+            owns_keyspace: false,
+        }
+    }
+
     pub(super) fn install(mut self) -> Result<(), StoreError> {
-        self.is_installed = true;
+        self.owns_keyspace = false;
         self.store.replace_state(self.keyspace.clone())
     }
 }
 
 impl Drop for StagedState {
     fn drop(&mut self) {
-        if !self.is_installed
+        if self.owns_keyspace
             && let Err(error) = self.store.database.delete_keyspace(self.keyspace.clone())
         {
             tracing::warn!(%error, "cannot delete an unused snapshot");

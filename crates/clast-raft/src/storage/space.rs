@@ -32,12 +32,14 @@ impl SpaceUsage {
     }
 }
 
-/// A file that a compaction deletes meanwhile counts as empty.
+/// A file that a compaction deletes meanwhile counts as empty, and one that an export shares counts once.
 pub(crate) fn measure_allocated_size(path: &Path) -> u64 {
     match fs::symlink_metadata(path) {
         Ok(metadata) if metadata.is_dir() => (list_directory(path).iter().flatten())
             .map(|entry| measure_allocated_size(entry))
             .sum(),
-        result => result.map_or(0, |metadata| metadata.blocks() * 512),
+        result => result.map_or(0, |metadata| {
+            metadata.blocks() * 512 / metadata.nlink().max(1)
+        }),
     }
 }

@@ -74,7 +74,9 @@ impl StateStore {
             }
             responses.extend(responder.map(|responder| (responder, outcome)));
         }
-        if !is_stalled() {
+        if is_stalled() {
+            self.store.refresh_view();
+        } else {
             self.store.commit_transaction(transaction)?;
         }
         for (responder, outcome) in responses {
@@ -117,7 +119,14 @@ impl StateStore {
     }
 }
 
-fn read_snapshot_meta(view: &ReadView) -> Result<SnapshotMeta, StoreError> {
+impl Store {
+    pub(crate) async fn read_applied_log_id(&self) -> Result<Option<LogId>, StoreError> {
+        let view = self.get_view();
+        run_blocking(move || view.get_system_value(APPLIED_LOG_ID_KEY)).await
+    }
+}
+
+pub(super) fn read_snapshot_meta(view: &ReadView) -> Result<SnapshotMeta, StoreError> {
     Ok(SnapshotMeta {
         last_log_id: view.get_system_value(APPLIED_LOG_ID_KEY)?,
         last_membership: view.get_system_value(MEMBERSHIP_KEY)?.unwrap_or_default(),

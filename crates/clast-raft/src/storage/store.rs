@@ -23,6 +23,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::damage::Damage;
 use super::digest::PinnedRange;
+use super::import::ImportProgress;
 use super::log::read_log_state;
 use super::log_check::check_log;
 use super::scrub::{prepare_recovery, verify_files};
@@ -102,7 +103,8 @@ pub(crate) struct Store {
     pub(super) has_failed_write: AtomicBool,
     /// When a query last met a row that it could not decode.
     pub(crate) decode_failure_time: parking_lot::Mutex<Option<std::time::Instant>>,
-    state_sequence: parking_lot::Mutex<BatchSequence>,
+    /// Held from a write to the state until `current_view` shows it.
+    pub(super) state_sequence: parking_lot::Mutex<BatchSequence>,
     log_sequence: parking_lot::Mutex<(BatchSequence, WatermarkFile)>,
     pub(super) log: Keyspace,
     pub(super) database: Database,
@@ -155,7 +157,7 @@ impl Store {
                 "the log has {batch_count} of its {durable_count} durable write batches"
             )));
         }
-        let state = open_state_keyspace(&database, &log)?;
+        let state = open_state_keyspace(&directory, &database, &log)?;
         let state_sequence = BatchSequence::open(state.clone(), STATE_RING_PREFIX)?;
         let view = load_view(&database, state)?;
         check_log(&log, &view, batch_count > 0)?;
@@ -250,12 +252,19 @@ impl Store {
                 None => batch.remove(&view.keyspace, key),
             }
         }
-        self.state_sequence.lock().commit_batch(batch)?;
+        let mut sequence = self.state_sequence.lock();
+        sequence.commit_batch(batch)?;
         #[cfg(feature = "fault-injection")]
         super::faults::flush_memtables([&self.log, &view.keyspace])?;
         view.snapshot = self.database.snapshot();
         self.current_view.send_replace(view);
         Ok(())
+    }
+
+    /// Lets fjall free the memtables and tables that it has replaced since the last change of the state. Blocks.
+    pub(super) fn refresh_view(&self) {
+        let _sequence = self.state_sequence.lock();
+        (self.current_view).send_modify(|view| view.snapshot = self.database.snapshot());
     }
 
     /// Durably makes `keyspace` the state, and deletes the previous one.
@@ -269,7 +278,8 @@ impl Store {
         );
         self.commit_log_batch(batch, None)?;
         self.sync_log()?;
-        *self.state_sequence.lock() = sequence;
+        let mut state_sequence = self.state_sequence.lock();
+        *state_sequence = sequence;
         self.pinned_range.send_replace(PinnedRange::default());
         let previous = self
             .current_view
@@ -297,13 +307,21 @@ pub(super) fn open_keyspace(database: &Database, name: &str) -> Result<Keyspace,
     Ok(keyspace)
 }
 
-/// Syncs the journal, opens the current state and deletes the remains of interrupted transfers.
-fn open_state_keyspace(database: &Database, log: &Keyspace) -> Result<Keyspace, StoreError> {
+/// Syncs the journal, opens the current state and deletes the received states that cannot be resumed.
+fn open_state_keyspace(
+    directory: &Path,
+    database: &Database,
+    log: &Keyspace,
+) -> Result<Keyspace, StoreError> {
     database.persist(PersistMode::SyncData)?;
     let state_name =
         read_value(log, STATE_KEYSPACE_KEY)?.unwrap_or_else(|| STATE_KEYSPACE.to_owned());
+    let import_name = ImportProgress::read(directory).map(|progress| progress.keyspace_name);
     for name in database.list_keyspace_names() {
-        if name.starts_with(STATE_KEYSPACE) && *name != *state_name {
+        if name.starts_with(STATE_KEYSPACE)
+            && *name != *state_name
+            && import_name.as_deref() != Some(&name)
+        {
             database.delete_keyspace(open_keyspace(database, &name)?)?;
         }
     }

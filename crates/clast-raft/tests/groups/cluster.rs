@@ -262,6 +262,10 @@ impl Cluster {
         self.nodes[index].process.as_ref().unwrap().0.get_client()
     }
 
+    pub fn count_copied_bytes(&self, index: usize) -> u64 {
+        (self.nodes[index].process.as_ref()).map_or(0, |(host, ..)| host.count_copied_bytes())
+    }
+
     /// Resolves when the Raft layer of a running node fails.
     pub async fn wait_for_failure(&self) -> clast_raft::HostError {
         let processes = self.nodes.iter().filter_map(|node| node.process.as_ref());
@@ -369,6 +373,20 @@ impl Cluster {
             (assessment.survivors.len() == count).then_some(assessment)
         })
         .await
+    }
+
+    /// Waits until a comparison has found every replica of `group` equal to the majority.
+    pub async fn wait_for_compared_voters(&self, group: GroupId) {
+        let is_compared = |path: &PathBuf| {
+            let bytes = std::fs::read(path.join("identity")).unwrap_or_default();
+            bytes.windows(5).any(|window| window == b"Equal")
+        };
+        wait_until(&format!("the voters of {group} are compared"), async || {
+            let (_, voters) = self.wait_for_voters(group, |_| true).await;
+            let mut replicas = voters.iter().map(|&index| self.find_replica(index, group));
+            replicas.all(|path| is_compared(&path)).then_some(())
+        })
+        .await;
     }
 
     /// Waits until `group` has a leader and voters that satisfy `condition`, and returns their indices.

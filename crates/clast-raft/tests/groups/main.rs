@@ -2,6 +2,7 @@
 
 mod bootstrap;
 mod cluster;
+mod copies;
 mod damage;
 mod full_disk;
 mod hung_disk;

@@ -43,7 +43,7 @@ impl Method for SetFailure {
 pub struct Node {
     pub id: NodeId,
     pub name: String,
-    host: RaftHost,
+    pub host: RaftHost,
     directory: PathBuf,
 }
 

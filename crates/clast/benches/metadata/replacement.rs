@@ -1,4 +1,4 @@
-//! Replaces a group's leader from a snapshot while clients write to the group.
+//! Replaces a group's leader by a copy, while clients write to the group.
 
 use std::time::{Duration, Instant};
 
@@ -59,6 +59,14 @@ pub async fn measure_replacement(cluster: &Cluster, group: GroupId) -> anyhow::R
         .with_context(|| format!("{group} has no leader"))?;
     let replicas = cluster.list_replicas(&prefix);
     let size = ByteSize(cluster.measure_table_size(&prefix) / replicas.len() as u64);
+    let count_copied_bytes = || -> u64 {
+        (cluster
+            .nodes
+            .iter()
+            .map(|node| node.host.count_copied_bytes()))
+        .sum()
+    };
+    let earlier_copied_size = count_copied_bytes();
     client
         .set_node_membership(node.id, Membership::Draining)
         .await?;
@@ -81,6 +89,10 @@ pub async fn measure_replacement(cluster: &Cluster, group: GroupId) -> anyhow::R
     print_result(
         &format!("New voter of {group}"),
         format!("{duration:.1?} for {size}"),
+    );
+    print_result(
+        "  Rows sent, for all its groups",
+        ByteSize(count_copied_bytes() - earlier_copied_size),
     );
     print_result(
         "  Writes meanwhile",

@@ -12,6 +12,7 @@ use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
+pub(super) use self::tables::{POINTER_FILE, TABLES_DIRECTORY, TableVersion, read_version};
 use super::StoreError;
 use super::uncached::{Throttle, evict_file, read_uncached};
 use super::watermark::Watermark;
@@ -59,7 +60,7 @@ pub(crate) fn verify_files(directory: &Path, throttle: Throttle) -> Result<(), S
 pub(crate) fn measure_tables(directory: &Path) -> u64 {
     let list_paths = |path: PathBuf| list_directory(&path).unwrap_or_default();
     (list_paths(directory.join(tables::KEYSPACES_DIRECTORY)).iter())
-        .flat_map(|keyspace| list_paths(keyspace.join("tables")))
+        .flat_map(|keyspace| list_paths(keyspace.join(TABLES_DIRECTORY)))
         .filter_map(|table| Some(table.metadata().ok()?.len()))
         .sum()
 }

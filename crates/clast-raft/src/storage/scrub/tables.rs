@@ -1,6 +1,6 @@
 //! Verifies a keyspace: `current` has the checksum of the version file, and that of each table.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use bytes::{Buf, TryGetError};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
@@ -10,6 +10,8 @@ use crate::StoreError;
 use crate::storage::uncached::{Throttle, UncachedReader, read_uncached};
 
 pub(super) const KEYSPACES_DIRECTORY: &str = "keyspaces";
+pub(crate) const TABLES_DIRECTORY: &str = "tables";
+pub(crate) const POINTER_FILE: &str = "current";
 
 #[derive(PartialEq)]
 pub(super) struct Table {
@@ -17,9 +19,31 @@ pub(super) struct Table {
     checksum: u128,
 }
 
+impl Table {
+    fn get_relative_path(&self) -> PathBuf {
+        Path::new(TABLES_DIRECTORY).join(self.id.to_string())
+    }
+}
+
+/// The tables of a keyspace at one time.
+pub(crate) struct TableVersion {
+    /// The contents of [`POINTER_FILE`].
+    pub pointer: Vec<u8>,
+    file_name: String,
+    tables: Vec<Table>,
+}
+
+impl TableVersion {
+    /// Lists the version file and the tables, relative to the keyspace.
+    pub(crate) fn list_files(&self) -> impl Iterator<Item = PathBuf> {
+        let tables = self.tables.iter().map(Table::get_relative_path);
+        tables.chain([PathBuf::from(&self.file_name)])
+    }
+}
+
 pub(super) fn verify_tables(keyspace: &Path, throttle: Throttle) -> Result<(), StoreError> {
     for table in list_tables(keyspace)? {
-        let path = keyspace.join(format!("tables/{}", table.id));
+        let path = keyspace.join(table.get_relative_path());
         let mut hasher = Xxh3Default::new();
         let result = UncachedReader::open(&path, throttle)
             .and_then(|file| visit_buffers(file, |buffer| hasher.update(buffer)));
@@ -34,10 +58,13 @@ pub(super) fn verify_tables(keyspace: &Path, throttle: Throttle) -> Result<(), S
     Ok(())
 }
 
-/// Verifies the current version file and lists its tables. A keyspace that is being created or
-/// deleted has none.
 pub(super) fn list_tables(keyspace: &Path) -> Result<Vec<Table>, StoreError> {
-    let pointer_path = keyspace.join("current");
+    Ok(read_version(keyspace)?.map_or_else(Vec::new, |version| version.tables))
+}
+
+/// Verifies and parses the current version file. A keyspace that is being created or deleted has none.
+pub(crate) fn read_version(keyspace: &Path) -> Result<Option<TableVersion>, StoreError> {
+    let pointer_path = keyspace.join(POINTER_FILE);
     let read_pointer = || ignore_missing_file(read_uncached(&pointer_path));
     while keyspace.is_dir()
         && let Some(pointer) = read_pointer()?
@@ -46,20 +73,28 @@ pub(super) fn list_tables(keyspace: &Path) -> Result<Vec<Table>, StoreError> {
         let (Ok(id), Ok(checksum)) = (fields.try_get_u64_le(), fields.try_get_u128_le()) else {
             return Err(describe_corruption(&pointer_path, "is truncated"));
         };
-        let path = keyspace.join(format!("v{id}"));
+        let file_name = format!("v{id}");
+        let path = keyspace.join(&file_name);
         let version = match read_uncached(&path) {
             // A flush or compaction has replaced the version.
-            Err(error) if error.is_missing_file() && read_pointer()? != Some(pointer) => continue,
+            Err(error) if error.is_missing_file() && read_pointer()?.as_ref() != Some(&pointer) => {
+                continue;
+            }
             result => result?,
         };
         if xxh3_128(&version) != checksum {
             return Err(describe_corruption(&path, "fails its checksum"));
         }
-        return find_table_section(&version)
+        let tables = find_table_section(&version)
             .and_then(|section| parse_tables(section).ok())
-            .ok_or_else(|| describe_corruption(&path, "has no list of tables"));
+            .ok_or_else(|| describe_corruption(&path, "has no list of tables"))?;
+        return Ok(Some(TableVersion {
+            pointer,
+            file_name,
+            tables,
+        }));
     }
-    Ok(Vec::new())
+    Ok(None)
 }
 
 fn find_table_section(version: &[u8]) -> Option<&[u8]> {
