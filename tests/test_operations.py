@@ -138,8 +138,11 @@ def test_gateway_that_restarts_without_a_quorum_reports_the_voters(cluster, buck
     assert cluster.create_client().list_objects_v2(Bucket=bucket)["KeyCount"] == 0
 
 
-def test_leaders_spread_after_a_recovery_from_one_survivor(cluster):
+@pytest.mark.parametrize("has_failed_transfer", [False, True])
+def test_leaders_spread_after_a_recovery_from_one_survivor(cluster, has_failed_transfer):
     cluster.run_dev_command("kill", "--all")
+    log_length = len(read_log(cluster, "node-0"))
+    cluster.set_faults("node-0", {"drop_leadership_transfers": has_failed_transfer})
     for name in NODE_NAMES[1:]:
         shutil.rmtree(cluster.directory / "data" / name / "raft")
     cluster.run_dev_command("start", *NODE_NAMES)
@@ -149,8 +152,14 @@ def test_leaders_spread_after_a_recovery_from_one_survivor(cluster):
     )
     assert cluster.get_report("cluster", "recover", "--apply")["is_complete"]
     cluster.run_dev_command("up")
+    if has_failed_transfer:
+        wait_until(
+            lambda: "did not take over" in read_log(cluster, "node-0")[log_length:],
+            "a transfer fails",
+        )
+    cluster.set_faults("node-0", {})
     wait_until(lambda: count_leaders(cluster) == 3, "the leaders differ")
-    assert "the node leads other groups" in read_log(cluster, "node-0")
+    assert "the node leads other groups" in read_log(cluster, "node-0")[log_length:]
 
 
 def test_hold_is_shared_by_the_gateways_and_lists_no_key(cluster):

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use clast_common::retry::Backoff;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -27,8 +28,8 @@ const SURVEY_GRACE_PERIOD: Duration = Duration::from_millis(200);
 /// The group serves no request while its successor catches up on this many entries.
 const MAX_SUCCESSOR_LAG: u64 = 1024;
 const BALANCING_INTERVAL: Duration = Duration::from_secs(10);
-/// A failed transfer costs an election, so it is rarely repeated.
-const BALANCING_RETRY_DELAY: Duration = Duration::from_mins(10);
+/// A failed transfer costs an election, so the delay doubles up to this with each consecutive one.
+const MAX_BALANCING_RETRY_DELAY: Duration = Duration::from_mins(10);
 
 type Reports = BTreeMap<ReplicaId, ReplicaReport>;
 
@@ -130,8 +131,9 @@ async fn hand_over_group(host: &Host, instance: &Instance, group: GroupId) {
 pub(super) async fn balance_leaderships(host: Arc<Host>) {
     loop {
         sleep(BALANCING_INTERVAL).await;
-        if !transfer_excess_groups(&host).await {
-            sleep(BALANCING_RETRY_DELAY).await;
+        let mut backoff = Backoff::new(BALANCING_INTERVAL, MAX_BALANCING_RETRY_DELAY);
+        while !transfer_excess_groups(&host).await {
+            sleep(backoff.draw_delay()).await;
         }
     }
 }
@@ -160,7 +162,7 @@ async fn find_less_loaded_voter(
     let reports = survey_remaining_voters(host, instance, group).await?;
     let own_report = reports.get(&instance.id)?;
     let membership = &own_report.log.effective;
-    // A new leader would start the snapshot of a learner again.
+    // A new leader would start the copy of a learner again, before the format of exports.
     let is_settled = own_report.log.preceding.is_none()
         && membership.get_joint_config().len() == 1
         && membership.nodes().count() == membership.voter_ids().count();

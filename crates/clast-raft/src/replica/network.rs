@@ -260,6 +260,10 @@ impl RaftNetworkV2<TypeConfig> for MemberClient {
         request: TransferLeaderRequest<TypeConfig>,
         _: RPCOption,
     ) -> RpcResult<TransferLeaderResponse<TypeConfig>> {
+        #[cfg(feature = "fault-injection")]
+        if clast_faults::is_fault_set("drop_leadership_transfers") {
+            return Err(Unreachable::from_string("injected loss of a transfer").into());
+        }
         Ok(self.send_message(request, MESSAGE_TIMEOUT).await?)
     }
 
