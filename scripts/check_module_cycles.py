@@ -20,7 +20,6 @@ EXEMPT_CRATES = {
     "clast-harness",
     "clast-metadata",
     "clast-node",
-    "clast-raft",
     "clast-rpc",
 }
 INNERMOST_USE_GROUP = re.compile(r"((?:\w+::)+)\{([^{}]*)\}")

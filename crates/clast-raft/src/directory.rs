@@ -8,31 +8,10 @@ use clast_rpc::encoding::encode;
 use serde::{Deserialize, Serialize};
 
 use crate::storage::{ReadView, StoreError, Transaction};
-use crate::types::Members;
+use crate::types::GroupRecord;
 use crate::{Candidate, GroupId};
 
 const KEY_PREFIX: &str = "group/";
-
-/// The voters of one group.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct GroupRecord {
-    pub group: GroupId,
-    /// Orders records before `membership_index` does, which a recovery can decrease.
-    pub recovery_epoch: u32,
-    /// The log index of this membership in its group; `None` until the group has had a leader.
-    pub membership_index: Option<u64>,
-    pub voters: Members,
-    /// The version of a stored record that this one replaces even if that version is higher. It is
-    /// not stored, and is ignored before [`FormatVersion::V18`].
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub replaced_version: Option<(u32, Option<u64>)>,
-}
-
-impl GroupRecord {
-    pub(crate) fn get_version(&self) -> (u32, Option<u64>) {
-        (self.recovery_epoch, self.membership_index)
-    }
-}
 
 /// What a leader needs from the cluster group in order to choose voters.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -25,6 +25,8 @@ mod protocol;
 mod replica;
 #[cfg(feature = "fault-injection")]
 pub mod simulation;
+mod space;
+mod state;
 mod storage;
 mod types;
 
@@ -38,6 +40,6 @@ pub use group::GroupId;
 pub use host::{HostError, RaftHost, is_host_directory, is_unused_host_directory};
 pub use local::LocalMachine;
 pub use machine::{Candidate, MachineError, Machines, StateMachine};
-pub use plan::space::SpaceUsage;
+pub use space::SpaceUsage;
 pub use storage::{ReadView, StoreError, Transaction};
 pub use types::{BootstrapId, LeadershipId};

@@ -14,12 +14,11 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::GroupId;
-use crate::directory::GroupRecord;
 use crate::fences::FenceTicket;
-use crate::plan::space::SpaceLevel;
+use crate::space::SpaceLevel;
 use crate::storage::{ExportDescription, RangeDigest, RowChunk};
 use crate::types::{
-    BootstrapId, Entry, LeadershipId, LogId, Member, Members, ReplicaId, SnapshotMeta,
+    BootstrapId, Entry, GroupRecord, LeadershipId, LogId, Member, Members, ReplicaId, SnapshotMeta,
     StoredMembership, TypeConfig, Vote,
 };
 
@@ -47,6 +46,11 @@ impl Refusal {
     pub(crate) fn from_transient(error: impl ToString) -> Self {
         Self::Unavailable(error.to_string())
     }
+}
+
+/// Returns the reason for refusing the node `name`.
+pub(crate) fn describe_refusal(group: GroupId, name: &str) -> String {
+    format!("{name} is not a member of group {group}")
 }
 
 /// An openraft message for one incarnation. Any other incarnation on the node refuses it.

@@ -9,8 +9,7 @@ pub use clast_rpc::BootstrapId;
 use clast_rpc::FormatVersion;
 use serde::{Deserialize, Serialize};
 
-use crate::directory::GroupRecord;
-use crate::storage::ComparisonStep;
+use crate::GroupId;
 
 openraft::declare_raft_types!(
     pub(crate) TypeConfig: D = Command, R = Outcome, NodeId = ReplicaId, Node = Member
@@ -67,6 +66,43 @@ pub(crate) struct Member {
     pub name: String,
     pub site: String,
     pub address: SocketAddr,
+}
+
+/// The voters of one group.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct GroupRecord {
+    pub group: GroupId,
+    /// Orders records before `membership_index` does, which a recovery can decrease.
+    pub recovery_epoch: u32,
+    /// The log index of this membership in its group; `None` until the group has had a leader.
+    pub membership_index: Option<u64>,
+    pub voters: Members,
+    /// The version of a stored record that this one replaces even if that version is higher. It is
+    /// not stored, and is ignored before [`FormatVersion::V18`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_version: Option<(u32, Option<u64>)>,
+}
+
+impl GroupRecord {
+    pub(crate) fn get_version(&self) -> (u32, Option<u64>) {
+        (self.recovery_epoch, self.membership_index)
+    }
+}
+
+/// The log entry of one step of a comparison. The state keeps the last, for the next leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ComparisonStep {
+    /// The leader's clock, in seconds since the Unix epoch.
+    pub time: u64,
+    /// `None` ends the comparison.
+    pub range: Option<RowRange>,
+}
+
+/// The rows from `start_key` up to and including the one at which they reach `size` bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RowRange {
+    pub start_key: Bytes,
+    pub size: u64,
 }
 
 /// The payload of a log entry.

@@ -15,8 +15,8 @@ use tokio::time::{sleep, timeout};
 use super::{DESCRIBE_TIMEOUT, GroupDescription, RETRY_INTERVAL, RaftClient};
 use crate::GroupId;
 use crate::disk_protocol::{DISK_PROBE_TIMEOUT, ProbeMetadataDisk};
-use crate::plan::space::SpaceLevel;
 use crate::protocol::{NodeReport, Refusal, ReplicaReport};
+use crate::space::SpaceLevel;
 use crate::types::{Member, ReplicaId};
 
 const VOTER_TIMEOUT: Duration = Duration::from_secs(2);

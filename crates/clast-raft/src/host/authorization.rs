@@ -6,11 +6,10 @@
 use std::time::Duration;
 
 use super::Host;
-use super::bootstrap::inspect_peers;
 use super::catalogs::fetch_candidate_table;
-use super::survey::survey_voters;
+use super::survey::{inspect_peers, survey_voters};
 use crate::GroupId;
-use crate::protocol::Refusal;
+use crate::protocol::{Refusal, describe_refusal};
 use crate::replica::Replica;
 
 impl Host {
@@ -114,10 +113,6 @@ impl Host {
         let voters = self.client.discovery.list_voters(group);
         voters.iter().any(|voter| voter.name == name)
     }
-}
-
-pub(super) fn describe_refusal(group: GroupId, name: &str) -> String {
-    format!("{name} is not a member of group {group}")
 }
 
 #[cfg(test)]

@@ -13,8 +13,9 @@ use tokio::time::{Instant, sleep};
 
 use super::Host;
 use super::replica_starter::{ReplicaStarter, initialize_group};
+use super::survey::inspect_peers;
 use crate::directory::CandidateTable;
-use crate::protocol::{Initialize, NodeReport};
+use crate::protocol::Initialize;
 use crate::storage::{read_file, write_file};
 use crate::types::BootstrapId;
 use crate::{Candidate, GroupId, StoreError};
@@ -161,16 +162,4 @@ async fn plan_cluster(host: &Host) -> Option<Initialize> {
         group: GroupId::Cluster,
         voters,
     })
-}
-
-pub(super) async fn inspect_peers(
-    host: &Host,
-    peers: Vec<clast_rpc::Peer>,
-) -> Vec<Option<NodeReport>> {
-    join_all(
-        peers
-            .into_iter()
-            .map(|peer| host.peers.inspect_peer(peer, GroupId::Cluster, &[])),
-    )
-    .await
 }

@@ -13,10 +13,10 @@ use super::Host;
 use super::execute::commit_command;
 use super::replica_starter::{ReplicaStarter, initialize_group};
 use crate::GroupId;
-use crate::directory::{CandidateTable, GroupRecord};
+use crate::directory::CandidateTable;
 use crate::protocol::{Initialize, Operation};
 use crate::replica::Instance;
-use crate::types::{BootstrapId, Command};
+use crate::types::{BootstrapId, Command, GroupRecord};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 

@@ -19,8 +19,7 @@ use crate::GroupId;
 use crate::plan::comparison::{Tally, tally_digests};
 use crate::protocol::{Addressed, ComputeDigest, RangeVerdict, Refusal};
 use crate::replica::Instance;
-use crate::storage::{ComparisonStep, RowRange};
-use crate::types::{Command, Member, ReplicaId};
+use crate::types::{Command, ComparisonStep, Member, ReplicaId, RowRange};
 
 const MAX_RANGE_SIZE: u64 = 32 << 20;
 /// A range shrinks by this factor while it has no majority, and doubles when it has one.

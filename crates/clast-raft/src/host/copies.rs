@@ -8,9 +8,9 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Host, RaftHost};
-use crate::plan::space::SpaceLevel;
 use crate::protocol::{ForSource, Refusal};
 use crate::replica::Replica;
+use crate::space::SpaceLevel;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// An export waits this much longer for a silent reader than the leader does.

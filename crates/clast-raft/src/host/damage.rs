@@ -10,9 +10,9 @@ use itertools::Itertools;
 
 use super::Host;
 use super::reopen::probe_disk;
-use crate::plan::space::{SpaceLevel, compute_opening_size};
 use crate::protocol::Refusal;
 use crate::replica::{Replica, ReplicaIdentity, STORE_DIRECTORY};
+use crate::space::{SpaceLevel, compute_opening_size};
 use crate::storage::{
     create_directory, list_directory, measure_tables, move_directory, read_file, write_file,
 };

@@ -11,9 +11,9 @@ use parking_lot::RwLock;
 use tokio::sync::watch;
 
 use super::{Host, RaftHost};
-use crate::plan::space::SpaceLevel;
 use crate::protocol::Refusal;
 use crate::replica::Instance;
+use crate::space::SpaceLevel;
 use crate::storage::{Activity, STALL_TIMEOUT, resize_ballast};
 use crate::{GroupId, SpaceUsage};
 

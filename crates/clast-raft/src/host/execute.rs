@@ -9,13 +9,12 @@ use clast_rpc::encoding::encode;
 use clast_rpc::{Identity, Payload, Role};
 
 use super::Host;
-use super::authorization::describe_refusal;
 use crate::client::check_command_length;
-use crate::directory::{CandidateTable, GroupRecord, list_groups};
-use crate::protocol::{Execute, Operation, Refusal};
+use crate::directory::{CandidateTable, list_groups};
+use crate::protocol::{Execute, Operation, Refusal, describe_refusal};
 use crate::replica::{Instance, Replica};
 use crate::storage::{OperationKind, Severity};
-use crate::types::Command;
+use crate::types::{Command, GroupRecord};
 use crate::{GroupId, MachineError, ReadView, StateMachine, StoreError};
 
 const MAX_WATCH_DURATION: Duration = Duration::from_secs(600);

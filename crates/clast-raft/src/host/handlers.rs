@@ -12,14 +12,13 @@ use openraft::raft::VoteResponse;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Host;
-use super::authorization::describe_refusal;
 use super::execute::execute_operation;
 use crate::GroupId;
 use crate::directory::get_group;
 use crate::protocol::{
     Addressed, CatchUp, DescribeHost, Fence, FenceGroup, ForSource, Initialize, Inspect,
     NodeReport, OpenExport, ReadExport, ReadLog, Refusal, ReleaseExport, RequestVote, RestoreGroup,
-    Resume, StartReplica,
+    Resume, StartReplica, describe_refusal,
 };
 use crate::replica::{Instance, Replica};
 use crate::types::{Member, TypeConfig, Vote};

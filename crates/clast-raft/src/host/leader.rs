@@ -20,11 +20,13 @@ use super::execute::activate_format;
 use super::monitor::VoterMonitor;
 use super::replica_starter::ReplicaStarter;
 use crate::GroupId;
-use crate::directory::{CandidateTable, GroupRecord};
+use crate::directory::CandidateTable;
 use crate::plan::voters::{Health, MemberState, Outage, Step, VoterPlanner, select_rebuild};
 use crate::protocol::{Operation, Refusal};
 use crate::replica::Instance;
-use crate::types::{BootstrapId, Member, Members, ReplicaId, TypeConfig, collect_voters};
+use crate::types::{
+    BootstrapId, GroupRecord, Member, Members, ReplicaId, TypeConfig, collect_voters,
+};
 
 const RECONCILE_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(15);

@@ -16,9 +16,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Host, RaftHost};
 use crate::GroupId;
-use crate::plan::space::SpaceLevel;
 use crate::protocol::{LeadershipReport, ReplicaReport};
 use crate::replica::Instance;
+use crate::space::SpaceLevel;
 use crate::types::{Members, ReplicaId, TypeConfig};
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(4);

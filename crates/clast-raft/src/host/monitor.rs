@@ -11,9 +11,9 @@ use tokio::time::{sleep, timeout};
 use super::Host;
 use super::leadership::list_successors;
 use crate::GroupId;
-use crate::plan::space::SpaceLevel;
 use crate::protocol::ReplicaReport;
 use crate::replica::Instance;
+use crate::space::SpaceLevel;
 use crate::types::ReplicaId;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);

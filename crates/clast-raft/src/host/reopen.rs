@@ -11,8 +11,8 @@ use clast_common::task::run_blocking;
 use tokio::time::sleep;
 
 use super::Host;
-use crate::plan::space::{MAX_FLUSH_SIZE, compute_opening_size};
 use crate::replica::Replica;
+use crate::space::{MAX_FLUSH_SIZE, compute_opening_size};
 use crate::storage::{measure_allocated_size, probe_write, release_ballast};
 use crate::{GroupId, StoreError};
 

@@ -7,7 +7,7 @@ use clast_rpc::CallError;
 use futures::future::join_all;
 
 use super::Host;
-use super::bootstrap::inspect_peers;
+use super::survey::inspect_peers;
 use crate::GroupId;
 use crate::directory::CandidateTable;
 use crate::plan::voters::VoterPlanner;

@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, HashSet};
 
 use clast_rpc::Peer;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
 use super::Host;
+use crate::GroupId;
 use crate::plan::cold_start::Reports;
 use crate::protocol::{LogSummary, NodeReport, Refusal};
 use crate::replica::{Replica, is_in_best_log};
@@ -125,4 +127,14 @@ impl Survey {
             .find(|(_, report)| report.as_ref().is_some_and(|report| report.is_leader()))?;
         Some(Peer::new(name.as_str(), self.members[name].address))
     }
+}
+
+/// Asks each of `peers` about the cluster group.
+pub(super) async fn inspect_peers(host: &Host, peers: Vec<Peer>) -> Vec<Option<NodeReport>> {
+    join_all(
+        peers
+            .into_iter()
+            .map(|peer| host.peers.inspect_peer(peer, GroupId::Cluster, &[])),
+    )
+    .await
 }

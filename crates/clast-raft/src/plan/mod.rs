@@ -2,7 +2,6 @@
 
 pub(crate) mod cold_start;
 pub(crate) mod comparison;
-pub(crate) mod space;
 #[cfg(test)]
 mod tests;
 pub(crate) mod voters;

@@ -7,10 +7,10 @@ use itertools::Itertools;
 
 use super::cold_start::{Reports, plan_cold_start};
 use super::voters::{Health, MemberState, Outage, Step, VoterPlanner, select_rebuild};
-use crate::directory::{CandidateTable, GroupRecord};
+use crate::directory::CandidateTable;
 use crate::protocol::{InstanceReport, LogSummary, ReplicaReport};
 use crate::types::{
-    BootstrapId, LogId, Member, Members, Membership, ReplicaId, StoredMembership, Vote,
+    BootstrapId, GroupRecord, LogId, Member, Members, Membership, ReplicaId, StoredMembership, Vote,
 };
 use crate::{Candidate, GroupId};
 

@@ -1,5 +1,8 @@
 //! A running openraft instance under one ID.
 
+mod read_barrier;
+mod reelection;
+
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
@@ -14,14 +17,15 @@ use openraft::{Config, Instant as _, RaftMetrics, Snapshot, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use self::read_barrier::ReadBarrier;
+use self::reelection::start_reelections;
 use super::Replica;
 use super::network::{Failures, Network};
-use super::read_barrier::ReadBarrier;
-use super::reelection::start_reelections;
 use crate::protocol::{
     Campaign, InstallSnapshot, InstanceReport, LogSummary, Refusal, RequestVote, SnapshotChunk,
 };
-use crate::storage::{Severity, SnapshotReceiver, StateStore, Store};
+use crate::state::StateStore;
+use crate::storage::{Severity, SnapshotReceiver, Store};
 use crate::types::{LogId, Members, ReplicaId, TypeConfig, Vote, collect_voters};
 
 const HEARTBEAT_INTERVAL_MS: u64 = 750;
@@ -34,7 +38,7 @@ pub(crate) const LEADER_LEASE: Duration = Duration::from_millis(MAX_ELECTION_TIM
 /// because it may have the only log that can win.
 const DAMAGED_ELECTION_DELAY: Duration = LEADER_LEASE.saturating_mul(3);
 
-pub(super) type Raft = openraft::Raft<TypeConfig, StateStore>;
+type Raft = openraft::Raft<TypeConfig, StateStore>;
 
 pub(crate) struct Instance {
     pub id: ReplicaId,

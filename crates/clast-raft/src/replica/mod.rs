@@ -14,8 +14,6 @@ mod identity;
 mod instance;
 mod members;
 mod network;
-mod read_barrier;
-mod reelection;
 mod restore;
 #[cfg(test)]
 mod tests;
@@ -35,8 +33,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::peers::Peers;
 use crate::protocol::{DiskReport, LogSummary, Refusal, ReplicaReport};
+use crate::state::StateStore;
 use crate::storage::{
-    LogStore, StateStore, Store, StoreError, add_missing_checksum, create_directory, evict_file,
+    LogStore, Store, StoreError, add_missing_checksum, create_directory, evict_file,
     has_logged_entries,
 };
 use crate::types::{BootstrapId, LogId, ReplicaId};

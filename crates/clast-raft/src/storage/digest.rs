@@ -5,38 +5,17 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::snapshot::scan_rows;
+use super::store::PinnedRange;
 use super::{ReadView, Store, StoreError};
+use crate::types::{ComparisonStep, RowRange};
 
-pub(super) const COMPARISON_KEY: &str = "comparison";
-
-/// The log entry of one step of a comparison. The state keeps the last, for the next leader.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct ComparisonStep {
-    /// The leader's clock, in seconds since the Unix epoch.
-    pub time: u64,
-    /// `None` ends the comparison.
-    pub range: Option<RowRange>,
-}
-
-/// The rows from `start_key` up to and including the one at which they reach `size` bytes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct RowRange {
-    pub start_key: Bytes,
-    pub size: u64,
-}
+pub(crate) const COMPARISON_KEY: &str = "comparison";
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct RangeDigest {
     pub hash: u128,
     /// The smallest key after the range, or `None` if the state ends within it.
     pub end_key: Option<Bytes>,
-}
-
-/// The last comparison step that a store has applied.
-#[derive(Clone, Default)]
-pub(super) struct PinnedRange {
-    pub index: u64,
-    pub rows: Option<(RowRange, ReadView)>,
 }
 
 impl ReadView {
@@ -73,7 +52,7 @@ pub(super) fn hash_rows(
 
 impl Store {
     /// Keeps the current state, which ends with `step`, until it is hashed or the next step.
-    pub(super) fn pin_range(&self, step: ComparisonStep) {
+    pub(crate) fn pin_range(&self, step: ComparisonStep) {
         let view = self.get_view();
         self.pinned_range.send_replace(PinnedRange {
             index: view.applied_index,

@@ -19,8 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::digest::{RangeDigest, hash_rows};
 use super::file::{read_file, write_file_blocking};
 use super::scrub::{POINTER_FILE, TABLES_DIRECTORY, TableVersion, read_version};
-use super::snapshot::{CHUNK_SIZE, Rows, is_shared_row};
-use super::state::read_snapshot_meta;
+use super::snapshot::{CHUNK_SIZE, Rows, is_shared_row, read_snapshot_meta};
 use super::{ReadView, Store, StoreError};
 use crate::types::{BootstrapId, LogId, SnapshotMeta, Vote};
 

@@ -14,7 +14,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::StoreError;
-use super::store::decode_value;
+use super::error::decode_value;
 
 const FORMAT_VERSION: u8 = 1;
 const CHECKSUM_MAGIC: &[u8] = b"XXH3";

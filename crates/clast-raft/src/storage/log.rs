@@ -12,11 +12,12 @@ use openraft::type_config::TypeConfigExt;
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 
+use super::error::decode_value;
 use super::log_writer::{
     LogWrite, PURGED_KEY, Tail, VOTE_KEY, WriteSender, estimate_entry_size, scan_entries,
     spawn_writer,
 };
-use super::store::{decode_value, read_value};
+use super::store::read_value;
 use super::{Severity, Store, StoreError};
 use crate::types::{Entry, LogId, TypeConfig, Vote};
 

@@ -9,6 +9,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use clast_common::task::run_blocking;
 use fjall::{Keyspace, KvPair, Readable};
 use itertools::Itertools;
 use tokio::sync::mpsc;
@@ -17,9 +18,13 @@ use tokio::task::JoinHandle;
 use super::sequence::STATE_RING_PREFIX;
 use super::store::{STATE_KEYSPACE, open_keyspace};
 use super::{ReadView, Severity, Store, StoreError};
+use crate::types::{LogId, SnapshotMeta};
 
 /// A chunk ends with the row that reaches this size.
 pub(super) const CHUNK_SIZE: usize = 4 << 20;
+
+pub(crate) const APPLIED_LOG_ID_KEY: &str = "applied-log-id";
+pub(crate) const MEMBERSHIP_KEY: &str = "membership";
 
 pub(super) type Rows = Vec<(Bytes, Bytes)>;
 
@@ -27,6 +32,30 @@ pub(super) type Rows = Vec<(Bytes, Bytes)>;
 pub(crate) enum SnapshotData {
     View(ReadView),
     Staged(StagedState),
+}
+
+impl SnapshotData {
+    /// Makes this the state of `store`. Blocks.
+    pub(crate) fn install(self, store: Arc<Store>) -> Result<(), StoreError> {
+        match self {
+            Self::Staged(staged) => staged.install(),
+            Self::View(view) => StagedState::ingest(store, scan_rows(&view, &[]))?.install(),
+        }
+    }
+}
+
+impl Store {
+    pub(crate) async fn read_applied_log_id(&self) -> Result<Option<LogId>, StoreError> {
+        let view = self.get_view();
+        run_blocking(move || view.get_system_value(APPLIED_LOG_ID_KEY)).await
+    }
+}
+
+pub(crate) fn read_snapshot_meta(view: &ReadView) -> Result<SnapshotMeta, StoreError> {
+    Ok(SnapshotMeta {
+        last_log_id: view.get_system_value(APPLIED_LOG_ID_KEY)?,
+        last_membership: view.get_system_value(MEMBERSHIP_KEY)?.unwrap_or_default(),
+    })
 }
 
 /// Iterates from `start_key` over the rows that all replicas share.

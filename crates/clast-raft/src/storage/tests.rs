@@ -5,7 +5,8 @@ use openraft::StorageError;
 use openraft::testing::log::{StoreBuilder, Suite};
 use tempfile::TempDir;
 
-use super::{LogStore, ReadView, StateStore, Store, Transaction};
+use super::{LogStore, ReadView, Store, Transaction};
+use crate::state::StateStore;
 use crate::types::{Member, TypeConfig};
 use crate::{MachineError, StateMachine};
 

@@ -13,7 +13,7 @@ use itertools::{EitherOrBoth, Itertools};
 use serde::de::DeserializeOwned;
 
 use super::StoreError;
-use super::store::decode_value;
+use super::error::decode_value;
 
 const SYSTEM_KEY_PREFIX: u8 = 0;
 const MACHINE_KEY_PREFIX: u8 = 1;

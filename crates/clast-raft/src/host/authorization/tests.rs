@@ -16,7 +16,7 @@ use openraft::EntryPayload;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 
 use crate::client::relay::RelayedExecute;
-use crate::directory::{CandidateTable, GroupRecord};
+use crate::directory::CandidateTable;
 use crate::peers::Peers;
 use crate::peers::tests::{create_leader_report, start_claimed_leader};
 use crate::protocol::*;

@@ -9,8 +9,8 @@ use clast_rpc::{CallError, Identity, Payload, Peer};
 use crate::GroupId;
 use crate::client::relay::{InspectLeader, RELAYED_INSPECT_TIMEOUT, RelayExecute, RelayedExecute};
 use crate::host::Host;
-use crate::host::authorization::describe_refusal;
 use crate::host::execute::execute_operation;
+use crate::protocol::describe_refusal;
 use crate::protocol::{Execute, NodeReport, Refusal};
 
 /// Returns the leader that this node's replica of `group` follows.

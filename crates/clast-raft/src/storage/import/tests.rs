@@ -4,8 +4,8 @@ use clast_rpc::encoding::encode;
 use tempfile::TempDir;
 
 use super::*;
-use crate::storage::{Export, RowRange, Transaction};
-use crate::types::{BootstrapId, ReplicaId, Vote};
+use crate::storage::{Export, Transaction};
+use crate::types::{BootstrapId, ReplicaId, RowRange, Vote};
 
 const ROW_COUNT: u32 = 100;
 const ALL_ROWS: RowRange = RowRange {

@@ -1,7 +1,7 @@
 //! Three voters without supervisors or election timeouts, so that only the test starts elections.
 
 #[allow(dead_code, clippy::duplicate_mod)]
-#[path = "../../../tests/groups/machine.rs"]
+#[path = "../../../../tests/groups/machine.rs"]
 mod machine;
 
 use std::sync::Arc;

@@ -11,15 +11,14 @@ use openraft::type_config::alias::SnapshotOf;
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use tokio::sync::OwnedMutexGuard;
 
-use super::digest::COMPARISON_KEY;
-use super::snapshot::{SnapshotData, StagedState, scan_rows};
-use super::{OperationKind, ReadView, Severity, Store, StoreError, Transaction};
 use crate::directory::record_group;
 use crate::machine::{StateMachine, apply_command};
+use crate::storage::{
+    APPLIED_LOG_ID_KEY, COMPARISON_KEY, MEMBERSHIP_KEY, OperationKind, Severity, SnapshotData,
+    Store, StoreError, Transaction, read_snapshot_meta,
+};
 use crate::types::{Command, Entry, LogId, Outcome, SnapshotMeta, StoredMembership, TypeConfig};
 
-const APPLIED_LOG_ID_KEY: &str = "applied-log-id";
-const MEMBERSHIP_KEY: &str = "membership";
 const MAX_APPLY_BATCH_LENGTH: usize = 256;
 
 type Snapshot = SnapshotOf<TypeConfig, SnapshotData>;
@@ -119,20 +118,6 @@ impl StateStore {
     }
 }
 
-impl Store {
-    pub(crate) async fn read_applied_log_id(&self) -> Result<Option<LogId>, StoreError> {
-        let view = self.get_view();
-        run_blocking(move || view.get_system_value(APPLIED_LOG_ID_KEY)).await
-    }
-}
-
-pub(super) fn read_snapshot_meta(view: &ReadView) -> Result<SnapshotMeta, StoreError> {
-    Ok(SnapshotMeta {
-        last_log_id: view.get_system_value(APPLIED_LOG_ID_KEY)?,
-        last_membership: view.get_system_value(MEMBERSHIP_KEY)?.unwrap_or_default(),
-    })
-}
-
 impl RaftSnapshotBuilder<TypeConfig> for StateStore {
     type SnapshotData = SnapshotData;
 
@@ -180,13 +165,8 @@ impl RaftStateMachine<TypeConfig> for StateStore {
         _meta: &SnapshotMeta,
         snapshot: SnapshotData,
     ) -> io::Result<()> {
-        self.run_operation(|state| match snapshot {
-            SnapshotData::Staged(staged) => staged.install(),
-            SnapshotData::View(view) => {
-                StagedState::ingest(state.store.clone(), scan_rows(&view, &[]))?.install()
-            }
-        })
-        .await
+        self.run_operation(|state| snapshot.install(state.store.clone()))
+            .await
     }
 
     /// The current snapshot is always the current state, so no old version stays pinned.

@@ -10,7 +10,7 @@ use openraft::ReadPolicy;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use super::instance::Raft;
+use super::Raft;
 use crate::protocol::Refusal;
 
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(5);
