@@ -35,9 +35,18 @@ impl RaftHost {
 }
 
 impl Host {
+    /// Returns the bytes per second at which this node sends rows.
+    pub(super) fn get_copy_rate(&self) -> u64 {
+        #[cfg(feature = "fault-injection")]
+        if let Some(rate) = clast_faults::get_fault("raft_copy_rate") {
+            return rate;
+        }
+        self.config.timing.copy_rate
+    }
+
     /// Waits until the copy rate allows another `size` bytes.
     pub(super) async fn throttle_copy(&self, size: usize) {
-        let duration = Duration::from_secs_f64(size as f64 / self.config.timing.copy_rate as f64);
+        let duration = Duration::from_secs_f64(size as f64 / self.get_copy_rate() as f64);
         let send_time = {
             let (mut send_time, now) = (self.copy_traffic.send_time.lock(), Instant::now());
             let next_time = send_time.map_or(now, |time| now.max(time + duration));

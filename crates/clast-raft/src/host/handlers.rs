@@ -168,7 +168,7 @@ async fn handle_catch_up(
 ) -> Result<Option<Vote>, Refusal> {
     let (replica, instance) = find_target(&host, &request).await?;
     host.authorize_member(&replica, &caller.name).await?;
-    let copy_rate = host.config.timing.copy_rate;
+    let copy_rate = host.get_copy_rate();
     start_detached_task(async move {
         replica
             .catch_up(&instance, request.message, copy_rate)
