@@ -103,10 +103,6 @@ pub(crate) struct ReadLog {
     pub start_index: u64,
 }
 
-/// Says that the caller has caught up.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ReleaseExport {}
-
 /// Consecutive rows of a snapshot. Sent only before [`clast_rpc::FormatVersion::REPLICA_EXPORTS`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SnapshotChunk {
@@ -443,7 +439,6 @@ define_methods! {
     115, Bulk, VOTERS, ForSource<OpenExport> => ExportDescription;
     116, Bulk, VOTERS, ForSource<ReadExport> => RowChunk;
     117, Bulk, VOTERS, ForSource<ReadLog> => Vec<Entry>;
-    118, Control, VOTERS, ForSource<ReleaseExport> => ();
     120, Control, ALL_ROLES, Inspect => NodeReport;
     121, Control, ALL_ROLES, Execute => u64, CANCELLABLE;
     130, Control, GATEWAYS, DescribeHost => HostReport;

@@ -93,7 +93,12 @@ pub(super) async fn expire_copies(host: &Host, replica: &Arc<Replica>) {
                 || purged_log_id.is_some_and(|log_id| log_id.index > index)
                 || (entry_count > host.config.timing.retained_entry_count
                     && host.get_space_level() == SpaceLevel::Full);
-            replica.clone().expire_export(idle_timeout, is_forced).await;
+            let idle_timeout = if is_forced {
+                Duration::ZERO
+            } else {
+                idle_timeout
+            };
+            replica.clone().expire_export(idle_timeout).await;
         }
     }
 }

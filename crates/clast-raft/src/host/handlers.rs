@@ -17,8 +17,7 @@ use crate::GroupId;
 use crate::directory::get_group;
 use crate::protocol::{
     Addressed, CatchUp, DescribeHost, Fence, FenceGroup, ForSource, Initialize, Inspect,
-    NodeReport, OpenExport, ReadExport, ReadLog, Refusal, ReleaseExport, RequestVote, RestoreGroup,
-    Resume, StartReplica, describe_refusal,
+    NodeReport, Refusal, RequestVote, RestoreGroup, Resume, StartReplica, describe_refusal,
 };
 use crate::replica::{Instance, Replica};
 use crate::types::{Member, TypeConfig, Vote};
@@ -43,21 +42,14 @@ pub(super) fn register_methods(host: &Arc<Host>, router: &mut Router) {
     registry
         .add_message(|replica, _, message| async move { replica.record_verdict(message).await });
     registry.add_method(handle_catch_up);
-    registry.add_source_message(|_, replica, name, message: OpenExport| {
-        replica.open_export(name, message)
-    });
-    registry.add_source_message(|host, replica, name, message: ReadExport| async move {
-        let chunk = replica.read_export(name, message).await?;
+    registry.add_source_message(|_, replica, message| replica.open_export(message));
+    registry.add_source_message(|host, replica, message| async move {
+        let chunk = replica.read_export(message).await?;
         host.throttle_copy(chunk.compressed_rows.len()).await;
         Ok(chunk)
     });
-    registry.add_source_message(|_, replica, name, message: ReadLog| async move {
-        replica.read_log(&name, message).await
-    });
-    registry.add_source_message(|_, replica, name, ReleaseExport {}| async move {
-        replica.release_export(&name);
-        Ok(())
-    });
+    registry
+        .add_source_message(|_, replica, message| async move { replica.read_log(message).await });
     registry.add_method(handle_inspect);
     registry.add_method(|host, caller, request: StartReplica| async move {
         host.handle_start_replica(&caller.name, request).await
@@ -147,8 +139,8 @@ impl Registry<'_> {
         });
     }
 
-    /// Registers a message to the source of a copy. `handler` gets the caller's name.
-    fn add_source_message<T, F>(&mut self, handler: fn(Arc<Host>, Arc<Replica>, String, T) -> F)
+    /// Registers a message to the source of a copy.
+    fn add_source_message<T, F>(&mut self, handler: fn(Arc<Host>, Arc<Replica>, T) -> F)
     where
         T: Send + Sync + 'static,
         ForSource<T>: Method<Error = Refusal>,
@@ -156,7 +148,7 @@ impl Registry<'_> {
     {
         self.add_method(move |host, caller, request: ForSource<T>| async move {
             let replica = host.find_copy_source(&request, &caller.name).await?;
-            handler(host, replica, caller.name.clone(), request.message).await
+            handler(host, replica, request.message).await
         });
     }
 }

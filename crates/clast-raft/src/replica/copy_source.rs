@@ -3,7 +3,6 @@
 //! A replica has at most one export, which all readers share, and keeps the log that follows it.
 //! Only its creation needs a running instance, so a restarted source continues before it rejoins.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,17 +15,14 @@ use crate::protocol::{OpenExport, ReadExport, ReadLog, Refusal};
 use crate::storage::{Export, ExportDescription, RowChunk, Severity, Store};
 use crate::types::Entry;
 
-/// Stands for the readers from before a restart. It is not a valid node name.
-const UNKNOWN_READER: &str = "?";
-
 #[derive(Default)]
 pub(super) struct CopySource {
     /// Locked only on blocking threads.
     export: Mutex<Option<Export>>,
     /// The applied index of the export.
     exported_index: Mutex<Option<u64>>,
-    /// The time of the last request of each node that needs the export.
-    readers: Mutex<HashMap<String, Instant>>,
+    /// The last request that needed the export or the log after it.
+    request_time: Mutex<Option<Instant>>,
 }
 
 impl CopySource {
@@ -40,15 +36,15 @@ impl CopySource {
             Some(export) => {
                 *source.exported_index.lock() = export.description.get_log_id().index();
                 *source.export.lock() = Some(export);
-                source.record_request(UNKNOWN_READER);
+                source.record_request();
             }
             None => source.delete_export(store, &mut None),
         }
         source
     }
 
-    fn record_request(&self, reader: &str) {
-        (self.readers.lock()).insert(reader.to_owned(), Instant::now());
+    fn record_request(&self) {
+        *self.request_time.lock() = Some(Instant::now());
     }
 
     /// `export` is the locked [`Self::export`]. Blocks.
@@ -70,7 +66,6 @@ impl Replica {
     /// Returns the current export, or a new one, which includes the entry at `request.min_index`.
     pub(crate) async fn open_export(
         self: Arc<Self>,
-        reader: String,
         request: OpenExport,
     ) -> Result<ExportDescription, Refusal> {
         self.check_source()?;
@@ -89,7 +84,7 @@ impl Replica {
         run_blocking(move || {
             let (source, store) = (&self.copy_source, &self.store);
             let mut export = source.export.lock();
-            source.record_request(&reader);
+            source.record_request();
             let is_usable = |export: &&Export| {
                 export.description.bootstrap_id == self.bootstrap_id
                     && export.description.get_log_id().index() >= Some(request.min_index)
@@ -102,7 +97,7 @@ impl Replica {
             *source.exported_index.lock() = Some(state.get_applied_index());
             let vote = self.log.get_vote().ok_or(Refusal::UnknownReplica)?;
             let created = Export::create(store, state, self.bootstrap_id, vote)?;
-            tracing::info!(group = %self.group, node = reader, "exported the state");
+            tracing::info!(group = %self.group, "exported the state");
             Ok(export.insert(created).description.clone())
         })
         .await
@@ -111,7 +106,6 @@ impl Replica {
     /// Fails with [`Refusal::Rejected`] if the copy cannot be continued.
     pub(crate) async fn read_export(
         self: Arc<Self>,
-        reader: String,
         request: ReadExport,
     ) -> Result<RowChunk, Refusal> {
         self.check_source()?;
@@ -121,7 +115,7 @@ impl Replica {
             let export = (export.as_ref())
                 .filter(|export| export.description.id == id)
                 .ok_or_else(|| Refusal::Rejected(format!("export {id} has been deleted")))?;
-            self.copy_source.record_request(&reader);
+            self.copy_source.record_request();
             Ok(export
                 .read_chunk(&request.start_key)
                 .inspect_err(|error| self.store.record_read_error(Severity::Unreadable, error))?)
@@ -130,34 +124,22 @@ impl Replica {
     }
 
     /// Returns committed entries from `request.start_index` on, or none if the log lacks that one.
-    pub(crate) async fn read_log(
-        &self,
-        reader: &str,
-        request: ReadLog,
-    ) -> Result<Vec<Entry>, Refusal> {
+    pub(crate) async fn read_log(&self, request: ReadLog) -> Result<Vec<Entry>, Refusal> {
         self.check_source()?;
         let entries = self.log.read_applied_entries(request.start_index).await;
         let entries = entries.map_err(Refusal::from_transient)?;
-        if !entries.is_empty()
-            && let Some(time) = self.copy_source.readers.lock().get_mut(reader)
-        {
-            *time = Instant::now();
+        if !entries.is_empty() {
+            self.copy_source.record_request();
         }
         Ok(entries)
     }
 
-    pub(crate) fn release_export(&self, reader: &str) {
-        self.copy_source.readers.lock().remove(reader);
-    }
-
-    /// Deletes the export if `is_forced`, or if no reader has used it for `idle_timeout`.
-    pub(crate) async fn expire_export(self: Arc<Self>, idle_timeout: Duration, is_forced: bool) {
+    /// Deletes the export if no request has needed it for `idle_timeout`.
+    pub(crate) async fn expire_export(self: Arc<Self>, idle_timeout: Duration) {
         let is_expired = move |source: &CopySource| {
-            let mut readers = source.readers.lock();
-            readers.retain(|_, time| !is_forced && time.elapsed() < idle_timeout);
-            readers.is_empty()
+            (source.request_time.lock()).is_none_or(|time| time.elapsed() >= idle_timeout)
         };
-        if self.get_exported_index().is_some() && is_expired(&self.copy_source) {
+        if is_expired(&self.copy_source) {
             run_blocking(move || {
                 let mut export = self.copy_source.export.lock();
                 if is_expired(&self.copy_source) {

@@ -4,29 +4,25 @@
 //! complete copy, or appends the entries that follow it. All progress is on disk, so any leader can
 //! continue it, under any Raft ID of this replica.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clast_common::task::{run_blocking, spawn_blocking};
 use clast_rpc::{CallError, Method};
-use futures::future::join_all;
 use openraft::raft::AppendEntriesRequest;
 use openraft::{LogIdOptionExt, Snapshot};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use super::{Instance, Replica};
-use crate::protocol::{
-    CatchUp, ForSource, OpenExport, ReadExport, ReadLog, Refusal, ReleaseExport,
-};
-use crate::storage::{Import, ImportProgress, RowChunk, Severity, Store, StoreError};
+use crate::protocol::{CatchUp, ForSource, OpenExport, ReadExport, ReadLog, Refusal};
+use crate::storage::{Import, ImportProgress, RowChunk, Store, StoreError};
 use crate::types::{LogId, Member, Vote};
 
 /// A segment ends with the chunk that reaches this compressed size, and then fits into one table.
 const SEGMENT_SIZE: usize = 48 << 20;
 /// It also ends after this long, which bounds the work that a restart repeats.
 const SEGMENT_DURATION: Duration = Duration::from_secs(2);
-const EXPORT_TIMEOUT: Duration = Duration::from_secs(45);
+const EXPORT_TIMEOUT: Duration = Duration::from_secs(30);
 const LOG_TIMEOUT: Duration = Duration::from_secs(10);
 const APPLY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -62,14 +58,13 @@ impl Replica {
         copy_rate: u64,
     ) -> Result<Option<Vote>, Refusal> {
         let target = &mut *self.copy_target.lock().await;
-        if self.store.has_damage(Severity::Stalled) {
-            return Err(Refusal::from_transient("the replica cannot apply entries"));
-        }
-        self.delete_obsolete_import(target).await;
-        let applied_log_id = self.store.read_applied_log_id().await?;
+        // The metrics lag behind the store, except that a stalled store skips entries.
+        let metrics = instance.get_metrics();
+        let applied_log_id = (self.store.read_applied_log_id().await?).max(metrics.last_applied);
+        self.delete_obsolete_import(target, applied_log_id.index())
+            .await;
         if applied_log_id >= Some(request.log_id) {
-            self.release_sources(request.sources);
-            return Ok(Some(instance.get_metrics().vote));
+            return Ok(Some(metrics.vote));
         }
         match &target.import {
             Some(import) if import.progress.next_key.is_some() => {
@@ -93,16 +88,16 @@ impl Replica {
     /// Deletes a partial copy that the replica has overtaken, unless a step is running.
     pub(crate) async fn expire_import(&self) {
         if let Ok(mut target) = self.copy_target.try_lock() {
-            self.delete_obsolete_import(&mut target).await;
+            let applied_index = self.store.get_view().get_applied_index();
+            self.delete_obsolete_import(&mut target, Some(applied_index))
+                .await;
         }
     }
 
-    async fn delete_obsolete_import(&self, target: &mut CopyTarget) {
-        let applied_index = self.store.get_view().get_applied_index();
+    async fn delete_obsolete_import(&self, target: &mut CopyTarget, applied_index: Option<u64>) {
         let is_obsolete = |import: &mut Import| {
             let export = &import.progress.export;
-            export.bootstrap_id != self.bootstrap_id
-                || export.get_log_id().index() <= Some(applied_index)
+            export.bootstrap_id != self.bootstrap_id || export.get_log_id().index() <= applied_index
         };
         if let Some(import) = target.import.take_if(is_obsolete) {
             self.delete_import(import).await;
@@ -183,6 +178,7 @@ impl Replica {
             return Ok(());
         };
         let (progress, store) = (import.progress.clone(), self.store.clone());
+        let started_at = Instant::now();
         let (sender, mut receiver) = mpsc::channel(1);
         let ingestion = spawn_blocking(move || {
             let chunks = std::iter::from_fn(|| receiver.blocking_recv());
@@ -199,7 +195,7 @@ impl Replica {
             (Err(error), _) => Some(error.to_string()),
             (_, Err(CallError::Remote(Refusal::Rejected(reason)))) => Some(reason),
             (_, Err(error)) => {
-                let failing_since = *target.failing_since.get_or_insert_with(Instant::now);
+                let failing_since = *target.failing_since.get_or_insert(started_at);
                 sleep(RETRY_DELAY).await;
                 (failing_since.elapsed() > repeat_duration.max(MIN_SOURCE_TIMEOUT)
                     && !self.closed.is_cancelled())
@@ -268,26 +264,6 @@ impl Replica {
         Ok(())
     }
 
-    /// An export that is not released expires.
-    fn release_sources(&self, sources: Vec<Member>) {
-        let (peers, request) = (
-            Arc::clone(&self.peers),
-            self.address_source(ReleaseExport {}),
-        );
-        tokio::spawn(async move {
-            let call = |source| peers.call_member(source, &request, LOG_TIMEOUT);
-            join_all(sources.iter().map(call)).await;
-        });
-    }
-
-    fn address_source<T>(&self, message: T) -> ForSource<T> {
-        ForSource {
-            group: self.group,
-            bootstrap_id: self.bootstrap_id,
-            message,
-        }
-    }
-
     async fn call_source<T>(
         &self,
         source: &Member,
@@ -297,7 +273,11 @@ impl Replica {
     where
         ForSource<T>: Method<Error = Refusal>,
     {
-        let request = self.address_source(message);
+        let request = ForSource {
+            group: self.group,
+            bootstrap_id: self.bootstrap_id,
+            message,
+        };
         let call = self.peers.call_member(source, &request, timeout);
         (self.closed.run_until_cancelled(call).await)
             .unwrap_or(Err(CallError::Remote(Refusal::UnknownReplica)))

@@ -122,9 +122,8 @@ impl MemberClient {
         Ok(self.send_message(message, MESSAGE_TIMEOUT).await?)
     }
 
-    /// Lists the responsive followers in the member's site, and then the leader.
-    fn list_copy_sources(&self, vote: Vote, meta: &SnapshotMeta) -> Vec<Member> {
-        let leader_id = vote.leader_id.node_id;
+    /// Lists the responsive followers in the member's site.
+    fn list_site_followers(&self, leader_id: ReplicaId, meta: &SnapshotMeta) -> Vec<Member> {
         let mut followers = collect_voters(&meta.last_membership);
         followers.retain(|id, voter| {
             *id != leader_id
@@ -136,7 +135,6 @@ impl MemberClient {
         // Different members prefer different sources.
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
         sources.sort_by_key(|source| hasher.hash_one((&self.member.name, &source.name)));
-        sources.extend(meta.last_membership.get_node(&leader_id).cloned());
         sources
     }
 
@@ -148,11 +146,16 @@ impl MemberClient {
     ) -> Result<SnapshotResponse<TypeConfig>, Unreachable<TypeConfig>> {
         let log_id = (meta.last_log_id)
             .ok_or_else(|| Unreachable::from_string("the snapshot has no entry"))?;
+        let leader_id = vote.leader_id.node_id;
+        let leader = (meta.last_membership.get_node(&leader_id))
+            .ok_or_else(|| Unreachable::from_string("the applied membership lacks the leader"))?;
         loop {
+            let mut sources = self.list_site_followers(leader_id, &meta);
+            sources.push(leader.clone());
             let request = CatchUp {
                 vote,
                 log_id,
-                sources: self.list_copy_sources(vote, &meta),
+                sources,
             };
             if let Some(vote) = self.send_message(request, SNAPSHOT_MESSAGE_TIMEOUT).await? {
                 return Ok(SnapshotResponse::new(vote));
