@@ -24,8 +24,8 @@ const DETECTION_TIMEOUT: Duration = Duration::from_secs(40);
 /// One disk of a node.
 #[derive(Clone, Debug)]
 pub(super) struct Disk {
-    node: String,
-    index: usize,
+    pub node: String,
+    pub index: usize,
 }
 
 impl Testbed {
@@ -190,7 +190,7 @@ impl Testbed {
         })
     }
 
-    fn get_disk_directory(&self, disk: &Disk) -> PathBuf {
+    pub fn get_disk_directory(&self, disk: &Disk) -> PathBuf {
         self.get_machine(&disk.node).get_disk_directory(disk.index)
     }
 }

@@ -136,6 +136,10 @@ impl Testbed {
             );
             for member in status.nodes.iter().chain(&status.gateways) {
                 ensure!(member.is_up, "{} is down", member.name);
+                if member.is_quarantined && self.forgers.contains(&member.name) {
+                    self.run_command(&["integrity", "lift", &member.name], RECOVERY_TIMEOUT)
+                        .await?;
+                }
                 ensure!(!member.is_quarantined, "{} is in quarantine", member.name);
             }
             for node in &status.nodes {

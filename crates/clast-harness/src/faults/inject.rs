@@ -5,10 +5,12 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rustix::io::Errno;
 use tokio::process::Child;
+use tokio::task::JoinSet;
 
 use super::LinkRule;
 use super::disk_outages::Disk;
-use super::plan::{Fault, FaultKind::*};
+use super::plan::Fault;
+use super::plan::FaultKind::{self, *};
 use super::reports::Volume;
 use super::schedule::draw_duration;
 use super::shim::ControlField;
@@ -33,6 +35,7 @@ pub(super) enum HealStep {
     RemountDisk(Disk),
     RemoveLinkRule(usize),
     KillExtraProcess(Box<Child>),
+    AbortTasks(JoinSet<()>),
 }
 
 /// Returns those of `names` that are not in `excluded`.
@@ -76,6 +79,20 @@ impl Testbed {
                 self.run_workload(draw_duration(300, rng)).await?;
                 self.signal_processes(&victims, Signal::STOP);
                 vec![HealStep::Resume(victims)]
+            }
+            StallNodes => self.stall_processes(victims, rng),
+            SlowLinks | SlowSiteLinks => self.limit_links(&victims, &others, rng),
+            DrainDisks => {
+                self.start_disk_drains(victims, rng).await;
+                Vec::new()
+            }
+            JoinNodes => {
+                self.start_joins(rng)?;
+                Vec::new()
+            }
+            InterruptedDrains | InterruptedJoins => {
+                self.interrupt_moves(fault, rng).await?;
+                Vec::new()
             }
             SlowDisk => self.delay_disks(victims, rng)?,
             HungDisk | DeadDisk | UnmountedDisk | ReplacedDisk => {
@@ -153,7 +170,7 @@ impl Testbed {
                 )]
             }
             DiskFull | WriteError | ReadError | SyncError => {
-                self.fail_disks(fault, victims, rng)?
+                self.fail_disks(fault.kind, victims, rng)?
             }
             BitRot => {
                 self.corrupt_slots(&victims, rng).await?;
@@ -247,6 +264,7 @@ impl Testbed {
                 HealStep::RemountDisk(disk) => self.remount_disk(&disk)?,
                 HealStep::RemoveLinkRule(id) => self.remove_link_rule(id),
                 HealStep::KillExtraProcess(mut child) => child.kill().await?,
+                HealStep::AbortTasks(mut tasks) => tasks.shutdown().await,
             }
         }
         Ok(())
@@ -255,7 +273,11 @@ impl Testbed {
     async fn choose_victims(&mut self, fault: Fault, rng: &mut StdRng) -> Vec<String> {
         let processes = self.list_processes();
         let (candidates, count) = match fault.kind {
-            DelaySites | FailedSiteLink | PowerLossAll => return processes,
+            DelaySites | FailedSiteLink | PowerLossAll | JoinNodes => return processes,
+            StallNodes => (
+                self.nodes.clone(),
+                rng.random_range(1..=self.nodes.len() / 2),
+            ),
             PauseHolders => {
                 let volumes: Vec<Volume> = self.fetch_report("volumes").await.unwrap_or_default();
                 let open_volumes = volumes.into_iter().filter(|volume| volume.owner.is_some());
@@ -295,7 +317,7 @@ impl Testbed {
             KillGateway | PauseGateway | StaleAppend | SharedGatewayCertificate => {
                 (self.gateways.clone(), 1)
             }
-            KillSite => (
+            KillSite | SlowSiteLinks => (
                 self.list_sites()
                     .choose(rng)
                     .expect("the cluster has sites")
@@ -348,7 +370,7 @@ impl Testbed {
                 senders: senders.to_vec(),
                 delay_ms,
                 loss_percent,
-                is_blocked: false,
+                ..LinkRule::default()
             };
             HealStep::RemoveLinkRule(self.add_link_rule(receivers, rule))
         };
@@ -365,13 +387,13 @@ impl Testbed {
         steps
     }
 
-    fn fail_disks(
+    pub fn fail_disks(
         &mut self,
-        fault: Fault,
+        kind: FaultKind,
         victims: Vec<String>,
         rng: &mut StdRng,
     ) -> anyhow::Result<Vec<HealStep>> {
-        let (field, errno) = match fault.kind {
+        let (field, errno) = match kind {
             DiskFull => (ControlField::WriteErrno, Errno::NOSPC),
             WriteError => (ControlField::WriteErrno, Errno::IO),
             ReadError => (ControlField::ReadErrno, Errno::IO),
@@ -383,11 +405,11 @@ impl Testbed {
             let (machine, spares_raft_store) = (self.get_machine(name), rng.random::<bool>());
             machine.set_control(ControlField::SparesRaftStore, spares_raft_store.into())?;
             machine.set_control(field, errno.raw_os_error().into())?;
-            if fault.kind != DiskFull || !spares_raft_store {
+            if kind != DiskFull || !spares_raft_store {
                 restarted.push(name.clone());
             }
         }
-        let unsynced = if fault.kind == SyncError {
+        let unsynced = if kind == SyncError {
             victims.clone()
         } else {
             Vec::new()

@@ -13,6 +13,7 @@ mod history;
 mod inject;
 mod interrupted_appends;
 mod manifest_copies;
+mod moves;
 mod plan;
 mod processes;
 mod raft_rot;
@@ -24,6 +25,7 @@ mod retention;
 mod scenarios;
 mod schedule;
 mod shim;
+mod slowness;
 mod staging;
 mod storage;
 mod testbed;
@@ -54,6 +56,8 @@ pub struct LinkRule {
     pub loss_percent: u32,
     /// Holds frames until the rule is removed or their connection times out.
     pub is_blocked: bool,
+    /// Limits the throughput of each connection.
+    pub bytes_per_second: Option<u32>,
 }
 
 /// What one or more schedules did.

@@ -124,10 +124,26 @@ declare_fault_kinds! {
     LateMounts,
     /// Some groups return to a backup on every node, and an operator recovers them.
     PartialBackup,
+    /// Up to half of the nodes are paused for up to 2.5 s, again and again.
+    StallNodes,
+    /// The connections of some nodes carry 64 KiB to 2 MiB per second, in one direction or both.
+    SlowLinks,
+    /// The same between one site and the others.
+    SlowSiteLinks,
+    /// One disk of each node is drained, and then destroyed or activated again.
+    DrainDisks,
+    /// Up to four nodes join at once, and stay for the rest of the schedule.
+    JoinNodes,
+    /// As `DrainDisks`, while processes of its moves are killed, run out of space, or forge fragments.
+    InterruptedDrains,
+    /// The same during `JoinNodes`.
+    InterruptedJoins,
 }
 
 /// Lower seeds draw only the kinds before `FailedSiteLink`, so that their schedules stay the same.
-const FIRST_SEED_WITH_ALL_KINDS: u64 = 10_000;
+const FIRST_SEED_WITH_FAILED_SITE_LINKS: u64 = 10_000;
+/// Likewise for the kinds before `StallNodes`.
+const FIRST_SEED_WITH_ALL_KINDS: u64 = 100_000;
 
 /// A fault that needs a round of its own counts as this many, because it has several steps.
 const EXCLUSIVE_FAULT_WEIGHT: usize = 2;
@@ -136,7 +152,10 @@ impl FaultKind {
     /// Returns the kinds that the schedule of `seed` draws from by default.
     pub fn list_for_seed(seed: u64) -> &'static [Self] {
         match seed {
-            ..FIRST_SEED_WITH_ALL_KINDS => &Self::ALL[..Self::FailedSiteLink as usize],
+            ..FIRST_SEED_WITH_FAILED_SITE_LINKS => &Self::ALL[..Self::FailedSiteLink as usize],
+            FIRST_SEED_WITH_FAILED_SITE_LINKS..FIRST_SEED_WITH_ALL_KINDS => {
+                &Self::ALL[..Self::StallNodes as usize]
+            }
             _ => Self::ALL,
         }
     }
@@ -164,6 +183,8 @@ impl FaultKind {
                     | UnreadableBlock
                     | LateMounts
                     | PartialBackup
+                    | InterruptedDrains
+                    | InterruptedJoins
             )
     }
 
@@ -181,6 +202,8 @@ impl FaultKind {
                 | SlowBadSectors
                 | UnreadableBlock
                 | LateMounts
+                | DrainDisks
+                | InterruptedDrains
         )
     }
 
@@ -257,6 +280,11 @@ impl FaultKind {
                 | FailedSiteLink
                 | PermissionError
                 | DescriptorShortage
+                | StallNodes
+                | SlowLinks
+                | SlowSiteLinks
+                | DrainDisks
+                | JoinNodes
         )
     }
 }

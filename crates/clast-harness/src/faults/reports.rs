@@ -30,6 +30,7 @@ pub(super) struct Status {
     pub nodes: Vec<Member>,
     pub gateways: Vec<Member>,
     pub faulty_disks: Vec<FaultyDisk>,
+    pub disk_drains: Vec<serde_json::Value>,
     pub notices: Vec<Notice>,
 }
 
@@ -91,7 +92,10 @@ impl RaftGroup {
 #[derive(Debug, Deserialize)]
 pub(super) struct Member {
     pub name: String,
+    pub site: String,
     pub is_up: bool,
+    #[serde(default)]
+    pub slot_count: usize,
     /// Empty for a gateway.
     #[serde(default)]
     pub address: String,

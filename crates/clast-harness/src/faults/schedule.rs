@@ -117,6 +117,7 @@ impl Testbed {
             self.run_round(round, &mut rng).await?;
             self.wait_until_healthy().await?;
             self.repeat_interrupted_completions().await?;
+            self.finish_moves(&mut rng).await?;
             if round.iter().any(|fault| fault.kind.is_slot_rot()) {
                 self.run_scrub().await?;
                 self.wait_until_healthy().await?;

@@ -18,6 +18,7 @@ use tokio::time::timeout;
 
 use super::disk_outages::Disk;
 use super::history::History;
+use super::moves::Moves;
 use super::reports::RaftGroup;
 use super::retention::RetentionChecker;
 use super::shim::{ControlField, DISK_COUNT, Machine, compile_shim};
@@ -58,6 +59,9 @@ pub(super) struct Testbed {
     pub unusable_disks: Vec<Disk>,
     /// Disks whose replacement an operator must confirm after the current round.
     pub replaced_disks: Vec<Disk>,
+    pub moves: Moves,
+    /// Nodes that have forged fragments. Only they may be quarantined.
+    pub forgers: BTreeSet<String>,
     pub last_round: Vec<FaultKind>,
     /// The length up to which each log has been checked.
     pub log_offsets: BTreeMap<String, usize>,
@@ -144,6 +148,8 @@ impl Testbed {
             wiped_volumes: BTreeSet::new(),
             unusable_disks: Vec::new(),
             replaced_disks: Vec::new(),
+            moves: Moves::default(),
+            forgers: BTreeSet::new(),
             last_round: Vec::new(),
             log_offsets: BTreeMap::new(),
             raft_groups: Vec::new(),

@@ -16,7 +16,7 @@ use super::testbed::Testbed;
 use super::workload::PendingUpload;
 
 /// The lowest rate, at which the repair of one slot takes several spans.
-const MIN_REPAIR_RATE: u64 = 64 << 10;
+pub(super) const MIN_REPAIR_RATE: u64 = 64 << 10;
 pub(super) const DEFAULT_REPAIR_RATE: u64 = 256 << 20;
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 
