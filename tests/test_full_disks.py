@@ -1,14 +1,15 @@
-"""A node with a full disk and another one, without a spare node. Mounting needs root."""
+"""Nodes whose disks lack room for a slot, without another spare node. Mounting needs root."""
 
 import subprocess
-from contextlib import suppress
+import time
+from contextlib import ExitStack, suppress
 from itertools import count
 
 import pytest
 
-from support.cluster import start_cluster, wait_until
+from support.cluster import Cluster, start_cluster, wait_until
 from support.processes import read_log
-from support.s3 import generate_bytes, read_object
+from support.s3 import MIB, generate_bytes, read_object
 
 CLUSTER_OPTIONS = ["--profile=small", "--nodes=9", "--gateways=1", "--catalog-shards=1"]
 NODE = "node-8"
@@ -59,3 +60,38 @@ def test_transfer_that_fills_its_disk_starts_again_on_another(clast_binary, disk
         subprocess.run(["mount", "-o", "remount,size=64k", disk], check=True)
         wait_until(is_repaired, "the slot is repaired on the other disk")
         assert read_object(cluster.create_client(), "archive", "key") == DATA
+
+
+@pytest.fixture
+def small_disks(tmp_path):
+    paths = [tmp_path / f"disk-{index}" for index in range(16)]
+    with ExitStack() as stack:
+        for path in paths:
+            path.mkdir()
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m", "tmpfs", path], check=True)
+            stack.callback(subprocess.run, ["umount", "--lazy", path], check=True)
+        yield paths
+
+
+def test_drain_is_refused_if_no_disk_can_take_a_slot(start_small_cluster, small_disks, tmp_path):
+    """The spare node has 16 disks of 2 MiB, and the slot has 4 MiB."""
+    options = ["--gateways=1", "--catalog-shards=1"]
+    with start_small_cluster(*options, node_count=9, CLAST_MAX_ACTIVE_VOLUMES="1") as cluster:
+        cluster.get_report("cluster", "set", "--rebalance", "off")
+        client = cluster.create_client()
+        client.create_bucket(Bucket="archive")
+        client.put_object(Bucket="archive", Key="key", Body=generate_bytes(16 * MIB))
+        environment = {
+            "CLAST_DATA_DIRECTORIES": ",".join(str(path / "clast") for path in small_disks),
+            "CLAST_METADATA_DIRECTORY": str(tmp_path / "metadata"),
+        }
+        Cluster(cluster.binary, cluster.directory, environment).run_dev_command(
+            "add", "--site=site-0"
+        )
+        wait_until(lambda: cluster.get_report("status")["nodes_up"] == 10, "the spare node is up")
+        # The command may also be refused while the spare node joins.
+        for _ in range(30):
+            result = cluster.run_command("cluster", "drain", "node-0")
+            assert result.returncode != 0, result.stdout
+            time.sleep(1)
+        assert "free space on one disk" in result.stderr

@@ -2,14 +2,12 @@
 
 import os
 import subprocess
-import time
-from contextlib import ExitStack
 
 import pytest
 
 from support.cluster import Cluster, wait_until
 from support.known_issues import check_behavior, known_issue
-from support.s3 import MIB, generate_bytes
+from support.s3 import MIB
 
 pytestmark = known_issue
 
@@ -41,37 +39,3 @@ def test_ballast_frees_space_after_the_reserve_has_been_filled(start_small_clust
             assert subprocess.run(command, stdout=filler).returncode != 0
         wait_until(lambda: not ballast.exists(), "the ballast is released")
         check_behavior(os.statvfs(mount_point).f_bavail > 0, "the node has no space")
-
-
-@pytest.fixture
-def small_disks(tmp_path):
-    paths = [tmp_path / f"disk-{index}" for index in range(16)]
-    with ExitStack() as stack:
-        for path in paths:
-            path.mkdir()
-            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m", "tmpfs", path], check=True)
-            stack.callback(subprocess.run, ["umount", "--lazy", path], check=True)
-        yield paths
-
-
-def test_drain_is_refused_if_no_disk_can_take_a_slot(start_small_cluster, small_disks, tmp_path):
-    """The spare node has 16 disks of 2 MiB, and the slot has 4 MiB."""
-    options = ["--gateways=1", "--catalog-shards=1"]
-    with start_small_cluster(*options, node_count=9, CLAST_MAX_ACTIVE_VOLUMES="1") as cluster:
-        cluster.get_report("cluster", "set", "--rebalance", "off")
-        client = cluster.create_client()
-        client.create_bucket(Bucket="archive")
-        client.put_object(Bucket="archive", Key="key", Body=generate_bytes(16 * MIB))
-        environment = {
-            "CLAST_DATA_DIRECTORIES": ",".join(str(path / "clast") for path in small_disks),
-            "CLAST_METADATA_DIRECTORY": str(tmp_path / "metadata"),
-        }
-        Cluster(cluster.binary, cluster.directory, environment).run_dev_command(
-            "add", "--site=site-0"
-        )
-        wait_until(lambda: cluster.get_report("status")["nodes_up"] == 10, "the spare node is up")
-        # The command may also be refused while the spare node joins.
-        for _ in range(30):
-            result = cluster.run_command("cluster", "drain", "node-0")
-            check_behavior(result.returncode != 0, result.stdout)
-            time.sleep(1)

@@ -17,6 +17,7 @@ use clast_rpc::{FormatVersion, Method, Payload};
 use clast_runtime::cluster::get_peer;
 use serde::{Deserialize, Serialize};
 
+use super::disk_spaces::{DiskSpaces, fetch_disk_spaces, list_usable_sizes};
 use super::drain::retry_after_conflicts;
 use super::{MembershipCommands, MembershipError, MembershipReport, NodeEvacuation};
 use crate::health::{is_listed_file, reload_drains};
@@ -67,9 +68,16 @@ impl MembershipCommands {
                     changed.disks.drains.insert(id, drain);
                 }
             }
-            changed.free_bytes = self.measure_remaining_space(&changed).await?;
+            let mut disk_spaces = fetch_disk_spaces(cluster, view.topology()).await;
+            let sizes = list_usable_sizes(&changed, &self.call_node(node, Probe).await?);
+            let total_size = sizes.iter().copied().reduce(u64::saturating_add);
+            let total_size =
+                total_size.ok_or_else(|| MembershipError::LastDisk(node.name.clone()))?;
+            changed.free_bytes = changed.free_bytes.min(total_size);
+            disk_spaces.insert(node.id, sizes);
             let (profile, view, changed) = (cluster.profile, view.clone(), changed.clone());
-            evacuation = run_blocking(move || check_drain(profile, &view, changed)).await?;
+            evacuation =
+                run_blocking(move || check_drain(profile, &view, changed, disk_spaces)).await?;
         } else {
             (changed.disks.drains).retain(|id, _| !directories.contains_key(id));
         }
@@ -114,24 +122,6 @@ impl MembershipCommands {
             files: files.map(|file| file.generation).collect(),
             has_metadata_store: content.has_metadata_store,
         })
-    }
-
-    /// Returns the free space of `node` without its draining disks. Fails if it has no other disk.
-    async fn measure_remaining_space(&self, node: &Node) -> Result<u64, MembershipError> {
-        let report = self.call_node(node, Probe).await?;
-        let is_draining = |disk: &Disk| {
-            disk.get_id()
-                .is_some_and(|id| node.disks.drains.contains_key(&id))
-        };
-        let directories = report
-            .directories
-            .iter()
-            .filter(|entry| !is_draining(&entry.disk));
-        let sizes = directories.filter_map(|entry| entry.usable_bytes);
-        let size = sizes.reduce(u64::saturating_add);
-        let size = size.ok_or_else(|| MembershipError::LastDisk(node.name.clone()))?;
-        // Directories may share a file system.
-        Ok(size.min(report.free_bytes))
     }
 
     async fn call_node<M: Method>(
@@ -185,6 +175,7 @@ fn check_drain(
     profile: Profile,
     view: &ClusterView,
     node: Node,
+    disk_spaces: DiskSpaces,
 ) -> Result<Evacuation, EvacuationError> {
     let (id, mut topology) = (node.id, Topology::clone(view.topology()));
     topology.insert_node(node);
@@ -192,7 +183,13 @@ fn check_drain(
         (volume.slots.iter()).any(|slot| slot.node == id && slot.is_draining(&topology))
     });
     let slot_counts = view.count_planned_slots();
-    let mut evacuations =
-        plan_evacuation(profile, &topology, volumes, slot_counts, &mut rand::rng())?;
+    let mut evacuations = plan_evacuation(
+        profile,
+        &topology,
+        volumes,
+        slot_counts,
+        disk_spaces,
+        &mut rand::rng(),
+    )?;
     Ok(evacuations.remove(&id).unwrap_or_default())
 }

@@ -16,6 +16,7 @@ use clast_planner::{Membership, Node, NodeId, RangeSet, Topology, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::MembershipCommands;
+use super::disk_spaces::{DiskSpaces, fetch_disk_spaces};
 
 const MAX_CONFLICT_RETRY_COUNT: usize = 16;
 
@@ -167,7 +168,19 @@ impl MembershipCommands {
             .map(|node| node.id)
             .collect();
         let (profile, checked_view, checked_nodes) = (cluster.profile, view.clone(), nodes.clone());
-        let check = move || check_change(profile, &checked_view, checked_nodes, membership);
+        let disk_spaces = match membership {
+            Membership::Active => DiskSpaces::new(),
+            _ => fetch_disk_spaces(cluster, view.topology()).await,
+        };
+        let check = move || {
+            check_change(
+                profile,
+                &checked_view,
+                checked_nodes,
+                membership,
+                disk_spaces,
+            )
+        };
         let evacuations = run_blocking(check).await?;
         if !request.dry_run {
             for volume in view.list_acknowledged_volumes() {
@@ -242,6 +255,7 @@ fn check_change(
     view: &ClusterView,
     nodes: Vec<Node>,
     membership: Membership,
+    disk_spaces: DiskSpaces,
 ) -> Result<Vec<NodeEvacuation>, MembershipError> {
     let rng = &mut rand::rng();
     let is_leaving = membership != Membership::Active;
@@ -259,8 +273,14 @@ fn check_change(
             .iter_nodes()
             .any(|node| leaving_nodes.contains(&node))
     });
-    let evacuations =
-        plan_evacuation(profile, &topology, volumes, view.count_planned_slots(), rng)?;
+    let evacuations = plan_evacuation(
+        profile,
+        &topology,
+        volumes,
+        view.count_planned_slots(),
+        disk_spaces,
+        rng,
+    )?;
     if is_leaving && nodes.iter().any(Node::is_writable) {
         // New volumes fall back to this layout when a grid does not fit.
         place_volume(profile.group_layout(), &topology, |_| true, |_| 0, rng)?;

@@ -4,6 +4,7 @@
 //! These operations only commit intent to the `cluster` group. The repair scheduler moves the data.
 
 mod disk_drain;
+mod disk_spaces;
 mod drain;
 mod maintenance;
 mod quarantine;

@@ -3,7 +3,7 @@
 //! The prediction runs the same choice of newcomers as the drain itself. That choice is random, so
 //! the totals hold but the individual destinations will differ.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use clast_codec::Profile;
 use rand::Rng;
@@ -31,7 +31,7 @@ pub enum EvacuationError {
     /// No node qualifies for a slot.
     #[error(
         "no node can take slot {slot} of volume {volume}: its slots need distinct nodes that are \
-         up and have free space, at most {site_limit} per site"
+         up and have free space on one disk, at most {site_limit} per site"
     )]
     NoDestination {
         /// The volume.
@@ -119,11 +119,14 @@ pub fn holds_needed_fragments(
 /// Assigns a new holder to every slot of `volumes` that is draining or not on a writable node, and
 /// returns the totals by old holder. Slots of nodes that are down are included, because their repair
 /// competes for the same spare nodes.
+///
+/// A slot must fit on one disk. `disk_spaces` has the usable bytes of each disk of some nodes.
 pub fn plan_evacuation<'a>(
     profile: Profile,
     topology: &Topology,
     volumes: impl IntoIterator<Item = &'a Volume>,
     mut slot_counts: BTreeMap<NodeId, usize>,
+    mut disk_spaces: BTreeMap<NodeId, BinaryHeap<u64>>,
     rng: &mut impl Rng,
 ) -> Result<BTreeMap<NodeId, Evacuation>, EvacuationError> {
     let mut evacuations = BTreeMap::<_, Evacuation>::new();
@@ -149,7 +152,10 @@ pub fn plan_evacuation<'a>(
             topology,
             volume,
             &slots,
-            |node| can_store(node, length + received_bytes.get(&node.id).unwrap_or(&0)),
+            |node| {
+                can_store(node, length + received_bytes.get(&node.id).unwrap_or(&0))
+                    && (disk_spaces.get(&node.id)).is_none_or(|sizes| sizes.peek() >= Some(&length))
+            },
             |node| slot_counts.get(&node).copied().unwrap_or(0),
             rng,
         );
@@ -163,6 +169,12 @@ pub fn plan_evacuation<'a>(
             };
             *slot_counts.entry(newcomer.node).or_default() += 1;
             *received_bytes.entry(newcomer.node).or_default() += length;
+            if let Some(mut size) = disk_spaces
+                .get_mut(&newcomer.node)
+                .and_then(BinaryHeap::peek_mut)
+            {
+                *size = size.saturating_sub(length);
+            }
             let holder = volume.slots[slot.as_usize()].node;
             let evacuation = evacuations.entry(holder).or_default();
             evacuation.slot_count += 1;

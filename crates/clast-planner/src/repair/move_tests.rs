@@ -150,6 +150,7 @@ impl Cluster {
             &self.topology,
             &self.volumes,
             self.count_slots(),
+            BTreeMap::new(),
             &mut self.rng,
         )
     }
