@@ -10,5 +10,8 @@ A gateway still tries each affected volume once, so uploads are delayed meanwhil
 
 `node_rules_out_every_earlier_volume_but_few_new_ones` tests the rule, and failed when the limit applied to every volume.
 
-**Still open:** another tester filled a second disk of that node within the hour. It had more than 16 of the new volumes, so all uploads stopped again until the gateways were restarted. Without that limit, a node that refuses
-every append could make a gateway create volumes without end. `known_issue_volumes_on_a_second_full_disk_are_skipped` is expected to fail.
+Another tester then filled a second disk of that node within the hour. It had more than 16 of the new volumes, so all uploads stopped again until the gateways were restarted.
+
+The limit now counts rounds instead of volumes. A refusal of a volume that is newer than the current round starts the next one, which covers every volume that exists then. A full disk thus takes one round, however many
+volumes it has. A lying node gets 16 rounds an hour, each with the few volumes that the gateways have had to create since the last. The expected failure had given each refusal its own newest volume, which is the
+pattern of the lying node and contradicts the other test. `volumes_on_further_full_disks_are_skipped` replaces it, with three disks of 33 volumes each.

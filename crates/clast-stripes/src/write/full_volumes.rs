@@ -9,17 +9,19 @@ use clast_planner::{NodeId, VolumeId};
 /// How long such a volume is not reopened.
 const FULL_DISK_PERIOD: Duration = Duration::from_hours(24);
 
-/// A node that refuses every append would otherwise make a gateway create volumes without end. So it can
-/// rule out only this many of those that are created during its `LIMIT_PERIOD`, but any earlier ones.
-const MAX_NEW_VOLUME_COUNT: usize = 16;
+/// A node that refuses every append would otherwise make a gateway create volumes without end. So it has
+/// only this many rounds per `LIMIT_PERIOD`. A round covers the volumes that exist at its first refusal,
+/// which include all that have a slot on a disk that has just filled up.
+const MAX_ROUND_COUNT: usize = 16;
 const LIMIT_PERIOD: Duration = Duration::from_hours(1);
 
 /// The refusals of one node since `start_time`.
 struct Refusals {
     start_time: Instant,
-    /// The newest volume at `start_time`.
+    /// The newest volume at the start of the current round.
     newest_volume: VolumeId,
-    new_volume_count: usize,
+    /// The rounds after the first.
+    round_count: usize,
 }
 
 #[derive(Default)]
@@ -45,13 +47,14 @@ impl FullVolumes {
         let refusals = self.refusals.entry(node).or_insert(Refusals {
             start_time: now,
             newest_volume,
-            new_volume_count: 0,
+            round_count: 0,
         });
         if volume > refusals.newest_volume {
-            if refusals.new_volume_count == MAX_NEW_VOLUME_COUNT {
+            if refusals.round_count == MAX_ROUND_COUNT {
                 return;
             }
-            refusals.new_volume_count += 1;
+            refusals.round_count += 1;
+            refusals.newest_volume = newest_volume;
         }
         self.refusal_times.insert(volume, now);
     }
@@ -71,11 +74,11 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "would be reopened")]
-    fn known_issue_volumes_on_a_second_full_disk_are_skipped() {
+    fn volumes_on_further_full_disks_are_skipped() {
         let (mut volumes, now) = (FullVolumes::default(), Instant::now());
-        for id in (1..=33).map(VolumeId) {
-            volumes.record_refusal(id, NodeId(1), id, now);
+        // Each disk has 33 volumes, which were created after the previous one had filled up.
+        for id in (1..=99).map(VolumeId) {
+            volumes.record_refusal(id, NodeId(1), VolumeId(id.0.next_multiple_of(33)), now);
             assert!(volumes.contains(id), "volume {id} would be reopened");
         }
     }
