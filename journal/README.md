@@ -101,6 +101,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Repair without a pacer](repair-concurrency.md)
 - [Repair around an undecodable range](undecodable-ranges.md)
 - [Membership: moves, rate limits and retirement](membership.md)
+- [Draining one disk](disk-drains.md)
 - [Deciding whether a node may stop](stop-check.md)
 - [Placement and repair on the grid](grid-repair.md)
 - [One health table, and writes around slow holders](health-table.md)

@@ -112,7 +112,7 @@ def test_drained_disk_is_removed_without_a_loss_of_redundancy(clast_binary, tmp_
 
         directory.rename(directory.with_name("unmounted"))
         directory.mkdir()
-        expected = f"Drain of {name}:{directory} +drained and unmounted"
+        expected = f"Drain on {name} +{directory}: drained and unmounted"
         wait_until(
             lambda: bool(re.search(expected, cluster.run_command("status").stdout)), expected
         )
@@ -182,6 +182,26 @@ def test_invalid_drain_names_its_cause_and_changes_nothing(cluster):
     assert "is not in use" in result.stderr
     status = cluster.get_report("status")
     assert status["drains"] == status["disk_drains"] == []
+
+
+def test_status_advises_to_activate_the_last_working_disk(cluster):
+    name, directory = choose_second_disk(cluster)
+    cluster.get_report("cluster", "drain", name, "--disk", str(directory.parent))
+
+    def format_actions() -> str:
+        return " ".join(cluster.get_report("status")["verdict"]["actions"])
+
+    assert "cluster activate" not in format_actions()
+    directory.rename(directory.with_name("unmounted"))
+    directory.mkdir()
+    wait_until(lambda: f"Every working disk of {name} is" in format_actions(), "it is named")
+
+    def get_free_bytes() -> int:
+        nodes = cluster.get_report("status")["nodes"]
+        return next(node["free_bytes"] for node in nodes if node["name"] == name)
+
+    wait_until(lambda: get_free_bytes() == 0, "the node offers no space")
+    assert "Add capacity" not in format_actions()
 
 
 @pytest.fixture

@@ -49,6 +49,7 @@ pub(super) fn list_actions(
     actions.extend(precaution);
     actions.extend(advise_on_disks(report, is_at_risk));
     actions.extend(advise_on_unreadable_data(report));
+    actions.extend(advise_on_last_disks(report));
     actions.extend(advise_on_writes(report));
     actions.extend(advise_on_voters(report));
     actions.extend(advise_on_replicas(report));
@@ -241,6 +242,20 @@ fn advise_on_disks(report: &StatusReport, is_at_risk: bool) -> impl Iterator<Ite
         })
 }
 
+/// Lists the nodes whose working disks are all draining.
+fn list_nodes_without_active_disk(report: &StatusReport) -> BTreeSet<&String> {
+    let drains = report.disk_drains.iter().filter(|drain| drain.is_last_disk);
+    drains.map(|drain| &drain.node).collect()
+}
+
+fn advise_on_last_disks(report: &StatusReport) -> Option<String> {
+    let names = format_names(list_nodes_without_active_disk(report))?;
+    Some(format!(
+        "Every working disk of {names} is draining, and takes no new data. Until another disk \
+         works there, you can undo a drain with `clast cluster activate NAME --disk DIRECTORY`."
+    ))
+}
+
 fn advise_on_unreadable_data(report: &StatusReport) -> Option<String> {
     (report.durability.count_unacknowledged_volumes() > 0).then(|| {
         "Run `clast integrity unreadable` to list the affected files. Uploading the original bytes \
@@ -316,8 +331,10 @@ fn advise_on_gateways(report: &StatusReport) -> Option<String> {
 }
 
 fn advise_on_space(report: &StatusReport) -> Option<String> {
+    let draining_nodes = list_nodes_without_active_disk(report);
     let full_nodes = report.nodes.iter().filter(|node| {
         node.is_up
+            && !draining_nodes.contains(&node.name)
             && node.is_active()
             && node.free_bytes < node.capacity_bytes / 100 * MIN_FREE_SPACE_PERCENT
     });

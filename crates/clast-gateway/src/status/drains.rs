@@ -141,8 +141,16 @@ impl Drain<'_> {
             }
             _ => "safe to switch off",
         };
+        let disks = &self.node.disks;
+        let has_active_disk = disks.entries.iter().any(|other| {
+            other.state.is_serving()
+                && other
+                    .get_id()
+                    .is_some_and(|id| !disks.drains.contains_key(&id))
+        });
         Some(DrainReport {
             directory: Some(disk.directory.clone()),
+            is_last_disk: disk.state.is_serving() && !has_active_disk,
             ..self.build_report(progress, vote_count, final_summary)
         })
     }
@@ -188,6 +196,7 @@ impl Drain<'_> {
         DrainReport {
             node: self.node.name.clone(),
             directory: None,
+            is_last_disk: false,
             raft_group_count,
             is_safe_to_stop,
             summary: match is_safe_to_stop {

@@ -136,6 +136,9 @@ pub struct DrainReport {
     /// The data directory, if this is the drain of one disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub directory: Option<String>,
+    /// Whether this is a disk that works, and its node has no other that takes new slots.
+    #[serde(default)]
+    pub is_last_disk: bool,
     /// What is left to move.
     #[serde(flatten)]
     pub progress: MoveProgress,

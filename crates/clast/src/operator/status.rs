@@ -204,28 +204,25 @@ impl Report for RaftGroupReport {
 
 /// Writes a line for each drain, join and recent removal.
 fn write_moves(report: &StatusReport, output: &mut dyn Write) -> io::Result<()> {
-    let drains = report
-        .drains
-        .iter()
-        .chain(&report.disk_drains)
-        .map(|drain| {
-            let directory = drain.directory.as_ref().map(|path| format!(":{path}"));
-            (
-                format!("Drain of {}{}", drain.node, directory.unwrap_or_default()),
-                &drain.summary,
-            )
-        });
-    let joins = (report.joins.iter()).map(|join| (format!("Join of {}", join.node), &join.summary));
-    let removals = (report.removals.iter())
-        .map(|removal| (format!("Removal of {}", removal.node), &removal.summary));
-    (drains.chain(joins).chain(removals)).try_for_each(|(subject, summary)| {
-        writeln!(
-            output,
-            "{}\t{}",
-            escape_controls(&subject),
-            escape_controls(summary)
-        )
-    })
+    let mut write_line = |label: &str, node: &str, text: &str| {
+        let [node, text] = [node, text].map(escape_controls);
+        writeln!(output, "{label} {node}\t{text}")
+    };
+    for drain in report.drains.iter().chain(&report.disk_drains) {
+        match &drain.directory {
+            None => write_line("Drain of", &drain.node, &drain.summary)?,
+            Some(path) => write_line(
+                "Drain on",
+                &drain.node,
+                &format!("{path}: {}", drain.summary),
+            )?,
+        }
+    }
+    for join in &report.joins {
+        write_line("Join of", &join.node, &join.summary)?;
+    }
+    (report.removals.iter())
+        .try_for_each(|removal| write_line("Removal of", &removal.node, &removal.summary))
 }
 
 fn write_progress(report: &StatusReport, output: &mut dyn Write) -> io::Result<()> {
