@@ -22,6 +22,7 @@ from testbed.main_scenario import (
 from testbed.outage import OUTAGE_SITE, Outage, fail_nodes, monitor_repair, start_lasting_outage
 from testbed.quake import run_disk_cache, run_quake
 from testbed.run import DEFERRED_REPAIR, Run, describe_dataset
+from testbed.transfers import run_transfers
 
 REPAIR_VOLUME_SIZE = "256MiB"
 NODE_FAILURE = Outage(killed_count=1)
@@ -216,6 +217,7 @@ SCENARIOS = {
     "workloads": Scenario(run_workloads, seconds=6),
     "repair-idle": Scenario(run_idle_repair),
     "repair-saturated": Scenario(run_saturated_repair, seconds=90),
+    "transfers": Scenario(run_transfers, seconds=90, node_count=84),
     "maintenance": Scenario(run_maintenance),
     "overload-disks": Scenario(run_overload, seconds=60),
     "overload-links": Scenario(run_overload, seconds=60, site_mbit=500),
