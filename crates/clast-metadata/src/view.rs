@@ -175,6 +175,11 @@ impl ClusterView {
         ids.filter_map(|&id| self.get_volume(id))
     }
 
+    /// Returns the number of volumes that have a transfer.
+    pub fn count_transferring_volumes(&self) -> usize {
+        self.volumes_with_transfers.len()
+    }
+
     /// Returns the volumes that `gateway` last reported as stuck.
     pub fn get_stuck_volumes(&self, gateway: GatewayId) -> Option<&StuckVolumes> {
         self.stuck_volumes.get(&gateway)

@@ -15,18 +15,19 @@ use clast_metadata::MetadataClient;
 use clast_planner::{SlotFileId, Timestamp};
 use clast_protocol::record::get_record_length;
 use clast_protocol::{
-    Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, Combine, CountHoleBytes,
-    DISK_PROBE_TIMEOUT, Deallocate, DeleteSlot, Deliver, EndTrace, FindSlotHeaders, FinishTransfer,
-    GetElapsedTime, GetMetrics, IoClass, IoReport, ListDiskContent, ListSlotHeaders, ListSlots,
-    MAX_READ_LENGTH, NodeMetrics, NodeReport, NodeTimes, OpenSlot, Probe, ProbeDisks, Read,
-    ReadSource, Recode, ReloadDiskDrains, RepairTraffic, RunChain, SlotError, SurveySlot,
+    AdmitStream, Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, Combine,
+    CountHoleBytes, DISK_PROBE_TIMEOUT, Deallocate, DeleteSlot, Deliver, EndTrace, FindSlotHeaders,
+    FinishTransfer, GetElapsedTime, GetMetrics, IoClass, IoReport, ListDiskContent,
+    ListSlotHeaders, ListSlots, MAX_READ_LENGTH, NodeMetrics, NodeReport, NodeTimes, OpenSlot,
+    Probe, ProbeDisks, Read, ReadSource, Recode, ReleaseStream, ReloadDiskDrains, RepairTraffic,
+    RunChain, SlotError, SurveySlot,
 };
 use clast_raft::RaftClient;
 use clast_rpc::{Bundle, Client, FormatVersion, Identity, Method, Payload, Router};
 use parking_lot::{Mutex, RwLock};
 
 use crate::audit;
-use crate::chain::{self, TicketLog, TraceTable};
+use crate::chain::{self, StreamAdmission, TicketLog, TraceTable};
 use crate::combine::{self, ReadTicketLog};
 use crate::metrics::RequestCounters;
 use crate::store::{DirectoryError, RecordScanner, SlotFile, SlotRequirement, Store};
@@ -52,6 +53,7 @@ pub struct StorageNode {
     pub(crate) was_probed: AtomicBool,
     pub(crate) is_stopping: AtomicBool,
     pub(crate) start_time: Instant,
+    stream_admission: StreamAdmission,
     boot_id: u64,
     request_counters: RequestCounters,
     has_checked_slots: AtomicBool,
@@ -86,6 +88,7 @@ impl StorageNode {
             was_probed: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
             start_time: Instant::now(),
+            stream_admission: StreamAdmission::default(),
             boot_id: rand::random(),
             request_counters: RequestCounters::default(),
             has_checked_slots: AtomicBool::new(false),
@@ -199,6 +202,14 @@ impl StorageNode {
     fn register_chain_methods(self: &Arc<Self>, router: &mut Router) {
         self.register_method(router, async |node, _, request: BeginTransfer, _| {
             add_empty_payload(node.begin_transfer(request).await)
+        });
+        self.register_method(router, async |node, _, request: AdmitStream, _| {
+            let disk = node.get_stored_slot(request.slot_file)?.get_disk_id();
+            add_empty_payload(Ok(node.stream_admission.admit_stream(disk, request).await))
+        });
+        self.register_method(router, async |node, _, ReleaseStream { permit }, _| {
+            node.stream_admission.release_permit(permit);
+            add_empty_payload(Ok(()))
         });
         self.register_method(router, async |node, _, request: RunChain, _| {
             add_empty_payload(chain::drive_chain(node, request).await)

@@ -20,6 +20,7 @@ macro_rules! define_method {
 }
 
 mod chain;
+mod chain_admission;
 mod chain_client;
 mod combine;
 mod directories;
@@ -36,6 +37,7 @@ mod trace;
 mod traffic;
 
 pub use chain::*;
+pub use chain_admission::*;
 pub use chain_client::ChainRun;
 pub use combine::*;
 pub use directories::*;

@@ -10,8 +10,8 @@
 //! | `downtime` | Add up the outages of a node that keeps restarting |
 //! | `sweep` | Find slots to move for a drain or for balance |
 //! | `stuck` | Publish the volumes whose repair fails |
-//! | `throttle` | Bound the traffic per node and per pair of sites |
-//! | `concurrency` | Bound the running volumes and chains |
+//! | `throttle` | Bound the traffic between sites |
+//! | `admission` | Obtain a chain's permits from its nodes |
 //! | `coordinator` | One volume: begin, transfer, commit, and retry |
 //! | `planning` | Choose its newcomers and certified rows |
 //! | `receivers` | Spread concurrent repairs over the spare nodes |
@@ -26,8 +26,8 @@
 //! | `reinstated` | Audit a file that a recovery reinstated, before its replacement is deleted |
 //! | `salvage` | Keep those of them, and their nodes, that have fragments of an undecodable range |
 
+mod admission;
 mod collector;
-mod concurrency;
 mod coordinator;
 mod diagnosis;
 mod downtime;
@@ -57,7 +57,6 @@ use std::time::Duration;
 use clast_metadata::{MetadataError, RepairCounters};
 use clast_planner::NodeId;
 use clast_planner::repair::{RepairDelays, RepairMode, UnrepairableRange};
-use clast_protocol::IoClass;
 use clast_rpc::FormatVersion;
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::{ClusterHandle, is_assigned, wait_for_view};
@@ -67,7 +66,6 @@ use clast_runtime::worker::{TaskGroup, Worker};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 
-use self::concurrency::ChainWindow;
 use self::downtime::UnstableNodes;
 use self::metrics::RepairMetrics;
 use self::planning::TargetPlanner;
@@ -127,8 +125,6 @@ struct Coordinator {
     /// Traffic that the next commit or abort adds to the cluster's counters.
     unreported_traffic: Mutex<RepairCounters>,
     throttle: Throttle,
-    /// Indexed by class.
-    chain_windows: [ChainWindow; IoClass::ALL.len()],
     planner: TargetPlanner,
     /// Held from the planning of a move until the view lists its transfers. Concurrent plans would
     /// all correct the same imbalance.
@@ -183,7 +179,6 @@ pub fn create_workers(
             certifier.clone(),
             unstable_nodes.clone(),
         ),
-        chain_windows: Default::default(),
         throttle: Throttle::new(metrics.throttled_milliseconds.clone()),
         move_planning: tokio::sync::Mutex::default(),
         metrics,

@@ -15,13 +15,18 @@ use clast_runtime::cluster::ClusterHandle;
 use tokio::task::coop::consume_budget;
 use tokio::task::{self, JoinError, JoinSet};
 
-use super::concurrency::{MAX_VOLUME_LIMIT, get_volume_limit};
 use super::planning::has_new_damage;
 use super::queue::RepairQueue;
 use super::stuck::{StuckReasons, run_publisher};
 use super::sweep::Sweep;
 use super::{Coordinator, RepairError, is_assigned};
+use crate::pacing::count_disks_per_gateway;
 
+/// The nodes admit the chains, so this only has to keep their queues from running empty.
+const VOLUMES_PER_DISK: usize = 2;
+const MIN_VOLUME_LIMIT: usize = 16;
+/// With six gateways, this fills the permits of a site of 2,000 disks.
+const MAX_VOLUME_LIMIT: usize = 256;
 /// Further workers for critical volumes, because each of the others may run for hours.
 const RESERVED_WORKER_COUNT: usize = 8;
 /// A move starts only while fewer volumes are running, which leaves workers free for repair.
@@ -334,6 +339,11 @@ impl Scheduler {
         metrics.stuck_volumes.set(stuck_count as i64);
         metrics.running_volumes.set(self.tasks.len() as i64);
     }
+}
+
+/// Returns the number of volumes that one gateway repairs at a time.
+fn get_volume_limit(view: &ClusterView) -> usize {
+    (VOLUMES_PER_DISK * count_disks_per_gateway(view)).clamp(MIN_VOLUME_LIMIT, MAX_VOLUME_LIMIT)
 }
 
 fn has_free_worker(priority: &RepairPriority, running_count: usize, volume_limit: usize) -> bool {

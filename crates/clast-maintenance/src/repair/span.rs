@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clast_metadata::{ClusterView, RepairCounters};
-use clast_planner::repair::{Chain, RangePlan, Substitution, Target};
+use clast_planner::repair::{Chain, RangePlan, RepairPriority, Substitution, Target};
 use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Volume};
 use clast_protocol::{
     BeginTrace, ChainError, ChainHop, ChainPlan, ChainReport, ChainRun, ChainTarget, EndTrace,
@@ -18,15 +18,13 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 
-use super::concurrency::get_chain_limit;
+use super::admission::ChainAdmission;
 use super::silence::wait_until_silent;
 use super::stalls::{HOP_TIMEOUT, MIN_HOP_TIMEOUT};
 use super::{Coordinator, wait_for_view};
 
 /// The length of all outputs of a hop in a traced run. The hop retains them and its inputs.
 const TRACE_LENGTH: u64 = 8 << 20;
-/// A shorter span has too little data to cause a burst.
-const MIN_PACED_LENGTH: u64 = 1 << 20;
 
 /// Why a span must be streamed again.
 pub(super) struct SpanFailure {
@@ -53,8 +51,17 @@ pub(super) struct StreamReport {
     pub ends: Vec<u64>,
     /// The bytes that all targets received.
     pub length: u64,
-    /// Excludes the wait for this gateway's limits.
+    /// Excludes the wait for tokens and permits.
     pub duration: Duration,
+    /// The nodes that withheld a permit until the timeout.
+    pub overruled_nodes: Vec<NodeId>,
+}
+
+/// How a chain waited for its permits.
+#[derive(Default)]
+struct AdmissionWait {
+    duration: Duration,
+    overruled_node: Option<NodeId>,
 }
 
 /// A prefix of `plan.range`. The helpers choose its end, because only they know record boundaries.
@@ -101,16 +108,22 @@ impl RepairSpan<'_> {
         let reports = try_join_all(runs).await.inspect_err(|_| {
             metrics.chain_failures.inc();
         })?;
-        let (ends, durations): (Vec<u64>, Vec<Duration>) = reports.into_iter().unzip();
+        let (ends, durations, waits): (Vec<u64>, Vec<Duration>, Vec<AdmissionWait>) =
+            reports.into_iter().collect();
+        let queue_delay = waits.iter().map(|wait| wait.duration).max();
         let duration = durations.into_iter().max().unwrap_or_default();
         let length = (ends.iter().zip(chains))
             .map(|(&end, chain)| self.get_output_length(chain, end))
             .sum();
-        tracing::debug!(volume = %self.volume.id, offset = range.start, length, ?duration, "span streamed");
+        tracing::debug!(volume = %self.volume.id, offset = range.start, length, ?duration, ?queue_delay, "span streamed");
         Ok(StreamReport {
             ends,
             length,
             duration,
+            overruled_nodes: waits
+                .iter()
+                .filter_map(|wait| wait.overruled_node)
+                .collect(),
         })
     }
 
@@ -153,18 +166,18 @@ impl RepairSpan<'_> {
         }
     }
 
-    /// Returns the chain's end, and its duration without the wait for its window.
+    /// Returns the chain's end, its duration without the wait for its permits, and that wait.
     async fn stream_chain(
         &self,
         chain_index: usize,
         length_limit: u64,
-    ) -> Result<(u64, Duration), SpanFailure> {
+    ) -> Result<(u64, Duration, AdmissionWait), SpanFailure> {
         let chain = &self.plan.chains[chain_index];
         let mut plan = self.build_chain_plan(chain_index);
         plan.span.length_limit = length_limit;
-        let (start_time, mut queue_delay) = (Instant::now(), Duration::ZERO);
-        let result = self.run_chain(chain_index, &plan, &mut queue_delay).await;
-        let duration = start_time.elapsed() - queue_delay;
+        let (start_time, mut wait) = (Instant::now(), AdmissionWait::default());
+        let result = self.run_chain(chain_index, &plan, &mut wait).await;
+        let duration = start_time.elapsed().saturating_sub(wait.duration);
         let report = result.map_err(|failure| SpanFailure {
             is_stall: duration >= MIN_HOP_TIMEOUT,
             ..failure
@@ -181,16 +194,15 @@ impl RepairSpan<'_> {
             (self.coordinator.metrics.chain_bytes.get_or_create(&labels))
                 .inc_by(self.get_output_length(chain, report.end));
         }
-        Ok((report.end, duration))
+        Ok((report.end, duration, wait))
     }
 
-    /// Holds a permit of the window only while the helpers work, and stores the wait for it in
-    /// `queue_delay`.
+    /// Holds the permits only while the helpers work, and stores the wait for them in `wait`.
     async fn run_chain(
         &self,
         chain_index: usize,
         plan: &ChainPlan,
-        queue_delay: &mut Duration,
+        wait: &mut AdmissionWait,
     ) -> Result<ChainReport, SpanFailure> {
         let (cluster, chain) = (&self.coordinator.cluster, &self.plan.chains[chain_index]);
         let to_failure = |error| self.build_failure(chain_index, error);
@@ -203,22 +215,14 @@ impl RepairSpan<'_> {
         .await
         .map_err(to_failure)?;
 
-        let arrival_time = Instant::now();
-        // A chain across sites occupies the disks and the memory of several chains within one.
-        let weight = chain
-            .hops
-            .len()
-            .div_ceil(cluster.profile.min_group_size())
-            .max(1);
-        let get_limit = || get_chain_limit(&cluster.get_view(), cluster.session.gateway);
-        let window = &self.coordinator.chain_windows[self.class as usize];
-        let span_length = plan.span.range.end - plan.span.range.start;
-        let is_paced = weight > 1 && span_length >= MIN_PACED_LENGTH;
-        let permit = window.acquire_permit(get_limit, weight, is_paced).await;
-        let start_time = Instant::now();
-        *queue_delay = start_time - arrival_time;
-
+        let margin =
+            RepairPriority::new(cluster.profile, &self.volume, self.view.topology()).margin;
+        let admission = ChainAdmission::new(self.coordinator, chain, plan);
+        let (arrival_time, mut start_time) = (Instant::now(), None);
         let stream = async {
+            let _permit;
+            (_permit, wait.overruled_node) = admission.acquire_permit(margin).await;
+            start_time = Some(Instant::now());
             self.begin_trace(chain_index, plan).await?;
             let clock_lag = *self.coordinator.clock_lag.lock();
             run.stream_records(&cluster.keys.gateway, clock_lag)
@@ -231,9 +235,7 @@ impl RepairSpan<'_> {
                 Err(self.build_helper_failure(chain_index, hop, "node is silent or down".to_owned()))
             }
         };
-        let length =
-            (result.as_ref()).map_or(0, |report| self.get_output_length(chain, report.end));
-        permit.record_chain(length, start_time.elapsed());
+        wait.duration = start_time.unwrap_or_else(Instant::now) - arrival_time;
         let report = result?;
         run.finish_transfers(report.end).await.map_err(to_failure)?;
         Ok(report)

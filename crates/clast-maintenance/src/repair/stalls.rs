@@ -12,10 +12,10 @@ use clast_planner::NodeId;
 pub(super) const HOP_TIMEOUT: Duration = Duration::from_secs(15);
 /// The shortest timeout, and therefore the least duration of a span that ended in one.
 pub(super) const MIN_HOP_TIMEOUT: Duration = Duration::from_secs(4);
-/// Bytes per second. The guaranteed share of a saturated hard disk is 15 times as much, and the
-/// window of spans shrinks at twice this rate.
+/// Bytes per second. The guaranteed share of a saturated hard disk is 15 times as much, and a disk
+/// admits at most 8 long streams.
 const MIN_RATE: f64 = 2e6;
-/// Gives the window of spans time to relieve disks that are merely busy.
+/// Fewer slow spans can be those of disks that are merely busy.
 const MAX_SLOW_SPAN_COUNT: usize = 3;
 
 /// The delays that one transfer has observed.

@@ -37,7 +37,9 @@ use super::{Coordinator, RepairError, may_omit_ranges};
 /// excluding a group neighbour replaces a chain within a site by one across all sites.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(300);
 /// How often the audited prefix is committed, which bounds the work that a takeover repeats.
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+/// With many transfers, the `cluster` group gets one checkpoint in this time.
+const CLUSTER_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Returns once all transfers of `volume` are durable and audited over its committed length, except
 /// for the returned ranges, which the volume table then lists.
@@ -157,6 +159,7 @@ impl<'a> GroupTransfer<'a> {
     }
 
     fn record_rate(&mut self, span: &RepairSpan<'_>, report: &StreamReport) {
+        (self.stalls.avoided_helpers).extend(&report.overruled_nodes);
         // A move gets little of a busy disk, and the hops of a traced span read one after another.
         if !self.is_move && !span.is_traced() {
             let chains = span.plan.chains.iter();
@@ -273,7 +276,6 @@ impl<'a> GroupTransfer<'a> {
         };
         let mut constraints = self.constraints.clone();
         constraints.excludes_sources |= is_traced;
-        constraints.busy_receivers = self.coordinator.throttle.list_busy_receivers();
         for node in volume.iter_nodes() {
             let peers = view
                 .get_findings(node)
@@ -332,7 +334,8 @@ impl<'a> GroupTransfer<'a> {
             self.stalls = StallHistory::default();
             self.constraints = ChainConstraints::default();
         }
-        if self.checkpoint_time.elapsed() < CHECKPOINT_INTERVAL {
+        let interval = CLUSTER_CHECKPOINT_INTERVAL * span.view.count_transferring_volumes() as u32;
+        if self.checkpoint_time.elapsed() < interval.max(MIN_CHECKPOINT_INTERVAL) {
             return;
         }
         if let Err(error) = self.commit_checkpoint().await {

@@ -3,6 +3,7 @@
 //! Except for a trace, hops keep no records between batches. The last hop has several batches in
 //! flight, so all hops read, compute and send at the same time.
 
+mod admission;
 mod hop;
 mod tickets;
 mod trace;
@@ -19,6 +20,7 @@ use clast_rpc::{Identity, Payload};
 use futures::future::{self, try_join_all};
 use futures::{Stream, TryStreamExt, stream};
 
+pub use self::admission::StreamAdmission;
 use self::hop::{Hop, Inputs};
 pub use self::tickets::TicketLog;
 use self::tickets::refuse_request;

@@ -311,7 +311,7 @@ impl ChainPlanner<'_> {
                 };
                 // Sources give no hop more than half of the rows that decoding needs (I4).
                 let max_input_count = self.profile.symbol_count() / 2;
-                let rotated = rotate_sites(&path, range.start, &self.constraints.busy_receivers);
+                let rotated = rotate_sites(&path, range.start);
                 let chain = build_chain(&rotated, max_input_count)?;
                 return if self.allows_sources(&chain) {
                     Ok(chain)

@@ -17,8 +17,6 @@ pub struct ChainConstraints {
     pub excludes_sources: bool,
     /// Whether a transfer omits the rest of a slot instead of waiting for more helpers.
     pub skips_missing_helpers: bool,
-    /// Nodes that receive the fragments of sources only if no other helper of their site can.
-    pub busy_receivers: BTreeSet<NodeId>,
 }
 
 impl ChainConstraints {

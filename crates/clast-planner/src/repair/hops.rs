@@ -4,8 +4,6 @@
 //! fragment, to the next hop that combines, so the rows in transit pass one node of each site.
 //! That hop is in the source's group, so no number of chains shows it the fragments of another (I4).
 
-use std::collections::BTreeSet;
-
 use clast_codec::{RankTracker, solve_weights};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -40,11 +38,7 @@ impl Hop {
 ///
 /// Chains across sites rank the nodes alike in every volume, and so reuse connections whose
 /// congestion windows have grown already.
-pub(super) fn rotate_sites(
-    path: &[Helper],
-    offset: u64,
-    busy_receivers: &BTreeSet<NodeId>,
-) -> Vec<Helper> {
+pub(super) fn rotate_sites(path: &[Helper], offset: u64) -> Vec<Helper> {
     let crosses_sites = path.iter().any(|helper| helper.site != path[0].site);
     let get_rank = |helper: &Helper| {
         let key = if crosses_sites {
@@ -53,10 +47,7 @@ pub(super) fn rotate_sites(
             helper.slot.0.into()
         };
         let seed = ((offset / ROTATION_LENGTH) << u32::BITS) | u64::from(key);
-        (
-            busy_receivers.contains(&helper.node),
-            ChaCha8Rng::seed_from_u64(seed).random::<u32>(),
-        )
+        ChaCha8Rng::seed_from_u64(seed).random::<u32>()
     };
     let mut path = path.to_vec();
     let get_class = |helper: &Helper| (helper.site, helper.group, helper.is_quarantined);
