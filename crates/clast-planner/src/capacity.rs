@@ -23,6 +23,12 @@ pub fn compute_reserve_bytes(capacity_bytes: u64) -> u64 {
     (capacity_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES)
 }
 
+/// Returns the disks of `node` that serve their slots, but at least 1.
+pub fn count_disks(node: &Node) -> usize {
+    let disks = node.disks.entries.iter();
+    disks.filter(|disk| disk.state.is_serving()).count().max(1)
+}
+
 /// Returns the weight by which slots are divided among the nodes.
 pub(crate) fn get_capacity(node: &Node) -> f64 {
     node.capacity_bytes.max(1) as f64

@@ -15,7 +15,8 @@ use clast_protocol::{
     Admission, AdmissionMode, AdmitStream, ChainPlan, LinkReservation, MAX_ADMISSION_WAIT,
     PermitId, ReleaseStream,
 };
-use clast_rpc::{Payload, Peer};
+use clast_rpc::{CallError, Payload, Peer, TransportError};
+use clast_runtime::cluster::ClusterHandle;
 use futures::future::join_all;
 use tokio::time::Instant;
 
@@ -179,7 +180,8 @@ impl<'a> ChainAdmission<'a> {
         indices: Vec<usize>,
         mode: AdmissionMode,
     ) -> Vec<(usize, Admission)> {
-        let rpc = &self.coordinator.cluster.rpc;
+        let (cluster, length) = (&self.coordinator.cluster, self.length);
+        let rpc = &cluster.rpc;
         let timeout = match mode {
             AdmissionMode::Queued { .. } => MAX_ADMISSION_WAIT + CALL_TIMEOUT,
             _ => CALL_TIMEOUT,
@@ -190,14 +192,22 @@ impl<'a> ChainAdmission<'a> {
                 permit: permit.id,
                 slot_file: stream.slot_file,
                 class: self.plan.class,
-                length: self.length,
+                length,
                 mode,
                 reservation: self.reservations.remove(&stream.node),
             };
             permit.peers.push(stream.peer.clone());
             async move {
                 let result = rpc.call(stream.peer, &request, Payload::empty(), timeout);
-                let (mut admission, _) = result.await.unwrap_or_default();
+                let mut admission = match result.await {
+                    Ok((admission, _)) => admission,
+                    // A node of an older release limits nothing, so its transfers take equal shares.
+                    Err(CallError::NotSent(TransportError::Rejected(_))) => Admission {
+                        refusal_load: None,
+                        backlog_bytes: length * count_transfers(cluster, stream.node) as u64,
+                    },
+                    Err(_) => Admission::default(),
+                };
                 // Otherwise a node could claim a new backlog in every attempt.
                 admission.backlog_bytes *= u64::from(request.reservation.is_some());
                 (index, admission)
@@ -233,13 +243,15 @@ impl<'a> ChainAdmission<'a> {
     }
 
     fn is_overdue(&self, node: NodeId) -> bool {
-        let count_transfers = || {
-            let view = self.coordinator.cluster.get_view();
-            (view.volumes_with_transfers())
-                .filter(|volume| volume.iter_nodes().any(|other| other == node))
-                .count()
-        };
-        let elapsed = self.start_time.elapsed();
-        elapsed > MIN_WAIT_TIMEOUT && elapsed > WAIT_TIMEOUT_PER_TRANSFER * count_transfers() as u32
+        let (cluster, elapsed) = (&self.coordinator.cluster, self.start_time.elapsed());
+        elapsed > MIN_WAIT_TIMEOUT
+            && elapsed > WAIT_TIMEOUT_PER_TRANSFER * count_transfers(cluster, node) as u32
     }
+}
+
+/// Counts the volumes with transfers in which `node` may take part.
+fn count_transfers(cluster: &ClusterHandle, node: NodeId) -> usize {
+    (cluster.get_view().volumes_with_transfers())
+        .filter(|volume| volume.iter_nodes().any(|other| other == node))
+        .count()
 }

@@ -181,7 +181,6 @@ impl Coordinator {
         volume: &Volume,
         certification_timeout: Duration,
     ) -> Result<Option<Arc<Volume>>, RepairError> {
-        let _guard = self.move_planning.lock().await;
         let view = self.cluster.get_view();
         let newcomers = self.planner.select_moves(&view, volume)?;
         if newcomers.is_empty() {
@@ -190,6 +189,7 @@ impl Coordinator {
         let planned = self
             .begin_transfers(&view, volume, &newcomers, certification_timeout)
             .await?;
+        // The scheduler starts the next move when the view has this one.
         self.cluster.refresh_view().await?;
         Ok(Some(planned))
     }

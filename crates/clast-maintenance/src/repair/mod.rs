@@ -126,9 +126,6 @@ struct Coordinator {
     unreported_traffic: Mutex<RepairCounters>,
     throttle: Throttle,
     planner: TargetPlanner,
-    /// Held from the planning of a move until the view lists its transfers. Concurrent plans would
-    /// all correct the same imbalance.
-    move_planning: tokio::sync::Mutex<()>,
     /// How far this gateway's clock is behind those of the nodes.
     clock_lag: Mutex<Duration>,
 }
@@ -180,7 +177,6 @@ pub fn create_workers(
             unstable_nodes.clone(),
         ),
         throttle: Throttle::new(metrics.throttled_milliseconds.clone()),
-        move_planning: tokio::sync::Mutex::default(),
         metrics,
         unreported_traffic: Mutex::default(),
         clock_lag: Mutex::default(),

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use clast_metadata::ClusterView;
 use clast_planner::capacity::can_store;
 use clast_planner::repair::{
-    ChainConstraints, ChainPlanner, MAX_DRAW_COUNT, MovePlanner, Newcomer, Rebalancing, RepairMode,
-    SpaceRequirements, Target, apply_targets, check_repairable, draw_targets,
+    ChainConstraints, ChainPlanner, MAX_DRAW_COUNT, MoveBudget, MovePlanner, Newcomer, Rebalancing,
+    RepairMode, SpaceRequirements, Target, apply_targets, check_repairable, draw_targets,
     find_ranges_beyond_tolerance, find_unrepairable_ranges, list_draining_slots,
 };
 use clast_planner::{Node, NodeId, SlotIndex, SlotState, Topology, Transfer, Volume};
@@ -24,8 +24,8 @@ use super::reverification::{ReverifiedRanges, Reverifier};
 use super::silence::is_silent;
 use super::{RepairError, may_omit_ranges};
 
-/// Added to the slot count of a silent or unstable node, which makes it the last choice of its site.
-const SILENT_NODE_PENALTY: usize = 1 << 24;
+/// Added to the slot count of a silent, slow or unstable node, which makes it the last choice of its site.
+const AVOIDED_NODE_PENALTY: usize = 1 << 36;
 /// After a volume is created, another is expected for this long.
 const GROWTH_DURATION: Duration = Duration::from_secs(15);
 
@@ -85,6 +85,11 @@ impl TargetPlanner {
             |node| !is_late(node) && !self.unstable_nodes.contains(node.id),
             self.select_rebalancing(view),
         )
+        .with_budget(MoveBudget::new(
+            self.cluster.profile,
+            view.topology(),
+            view.volumes_with_transfers().map(AsRef::as_ref),
+        ))
     }
 
     fn select_rebalancing(&self, view: &ClusterView) -> Rebalancing {
@@ -203,9 +208,12 @@ impl TargetPlanner {
                     && can_store(node, space.get_required_bytes(node.id))
             },
             |node| {
-                let is_avoided =
-                    is_silent(&self.peer_health, node) || self.unstable_nodes.contains(node);
-                usize::from(is_avoided) * SILENT_NODE_PENALTY
+                let is_avoided = is_silent(&self.peer_health, node)
+                    || self.unstable_nodes.contains(node)
+                    || topology
+                        .get_node(node)
+                        .is_some_and(|node| self.peer_health.is_slow(node));
+                usize::from(is_avoided) * AVOIDED_NODE_PENALTY
             },
         );
         if newcomers.is_empty() {

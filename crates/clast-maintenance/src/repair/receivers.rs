@@ -3,22 +3,30 @@
 //! The repairs of one failure are planned at the same moment from the same view, so all would choose
 //! the emptiest node, and its disk would set their rate. Each plan therefore first replays the choices
 //! of the volumes just before its own. A wrong prediction costs only speed.
+//!
+//! That includes the slots of a disk that has failed in a live node, which would otherwise all be
+//! written through that node's link.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use clast_codec::Profile;
 use clast_metadata::ClusterView;
-use clast_planner::repair::{Newcomer, choose_next_newcomers, list_active_transfers};
-use clast_planner::{Node, NodeId, SiteId, SlotIndex, Volume, VolumeId};
-use rand::SeedableRng;
+use clast_planner::capacity::{accepts_data, count_disks};
+use clast_planner::repair::{Newcomer, choose_next_newcomers};
+use clast_planner::{Node, NodeId, SlotIndex, Topology, Volume, VolumeId};
 use rand::rngs::StdRng;
+
+use super::throttle::get_node_rate;
+use rand::{Rng, SeedableRng};
 
 /// Volumes with equal losses start in ID order, so concurrent repairs have nearby IDs.
 const BLOCK_VOLUME_COUNT: u64 = 128;
 /// Bounds the CPU time of one plan.
 const MAX_REPLAYED_SLOT_COUNT: usize = 32;
 /// Added to a node's slot count for each slot that it receives.
-const TRANSFER_PENALTY: usize = 1 << 12;
+const TRANSFER_PENALTY: usize = 1 << 22;
+/// A lost slot that leaves its node is moved back later, which a shorter wait does not justify.
+const MIN_BACKLOG_SECONDS: f64 = 0.1;
 
 /// The number of slots that each node receives, or is about to.
 pub(super) struct ReceiverLoads<'a> {
@@ -70,21 +78,59 @@ impl<'a> ReceiverLoads<'a> {
         is_usable: impl Fn(&Node) -> bool,
         get_penalty: impl Fn(NodeId) -> usize,
     ) -> Vec<Newcomer> {
-        let get_load = |node| {
-            let transfer_count = self.transfer_counts.get(&node).unwrap_or(&0);
-            self.view.count_node_volumes(node)
-                + TRANSFER_PENALTY * transfer_count
-                + get_penalty(node)
-        };
-        choose_next_newcomers(
-            self.profile,
+        let (topology, rng) = (
             self.view.topology(),
+            &mut StdRng::seed_from_u64(volume.id.0),
+        );
+        let get_penalty = |node| {
+            TRANSFER_PENALTY * self.transfer_counts.get(&node).unwrap_or(&0) + get_penalty(node)
+        };
+        // The plans of different blocks cannot predict each other, so in a large table chance must
+        // outweigh the slot counts.
+        let max_jitter = (self.view.volume_count()).saturating_sub(BLOCK_VOLUME_COUNT as usize);
+        let jitters = BTreeMap::from_iter(
+            (topology.nodes()).map(|node| (node.id, rng.random_range(0..=max_jitter))),
+        );
+        let get_load = |node| self.view.count_node_volumes(node) + jitters[&node];
+        let mut newcomers = choose_next_newcomers(
+            self.profile,
+            topology,
             volume,
             slots,
-            is_usable,
-            get_load,
-            &mut StdRng::seed_from_u64(volume.id.0),
-        )
+            &is_usable,
+            |node| get_penalty(node) + get_load(node),
+            rng,
+        );
+        for index in 0..newcomers.len() {
+            let holder = find_holder_of_lost_file(topology, volume, newcomers[index]);
+            let Some(holder) = holder.filter(|holder| self.has_backlog(holder.id, volume)) else {
+                continue;
+            };
+            // A node of the same site leaves the site limit as it is (I3).
+            let spare_nodes = topology.nodes().filter(|node| {
+                node.site == holder.site
+                    && accepts_data(node)
+                    && is_usable(node)
+                    && volume.iter_nodes().all(|other| other != node.id)
+                    && newcomers.iter().all(|other| other.node != node.id)
+            });
+            // A tie keeps the holder, so that the slot need not move back.
+            let get_rank = |node: &&Node| {
+                let penalty = get_penalty(node.id) / count_disks(node);
+                (penalty, node.id != holder.id, get_load(node.id))
+            };
+            newcomers[index].node = (spare_nodes.chain([holder]).min_by_key(get_rank))
+                .unwrap_or(holder)
+                .id;
+        }
+        newcomers
+    }
+
+    /// Assumes that the other slots that `node` receives are as long as that of `volume`.
+    fn has_backlog(&self, node: NodeId, volume: &Volume) -> bool {
+        let slot_count = self.transfer_counts.get(&node).copied().unwrap_or(0);
+        let length = slot_count as f64 * volume.get_stored_length() as f64;
+        length > MIN_BACKLOG_SECONDS * get_node_rate(self.view, node) as f64
     }
 
     fn add_transfers(&mut self, receivers: impl Iterator<Item = NodeId>) {
@@ -94,19 +140,15 @@ impl<'a> ReceiverLoads<'a> {
     }
 }
 
-/// Returns the sites that are receiving a slot of a volume that lacks one.
-pub(super) fn list_repairing_sites(profile: Profile, view: &ClusterView) -> BTreeSet<SiteId> {
-    let (topology, mut sites) = (view.topology(), BTreeSet::new());
-    for volume in view.volumes_with_transfers() {
-        for transfer in &volume.transfers {
-            if let Some(node) = topology.get_node(transfer.node)
-                && !sites.contains(&node.site)
-                && !volume.has_all_slots(topology)
-                && list_active_transfers(profile, topology, volume).contains(&transfer.slot)
-            {
-                sites.insert(node.site);
-            }
-        }
-    }
-    sites
+/// Returns the node of `newcomer` if it is the slot's holder, has no usable file to copy from, and has
+/// not begun the transfer.
+fn find_holder_of_lost_file<'a>(
+    topology: &'a Topology,
+    volume: &Volume,
+    newcomer: Newcomer,
+) -> Option<&'a Node> {
+    let slot = &volume.slots[newcomer.slot.as_usize()];
+    let has_begun = (volume.transfers.iter()).any(|transfer| transfer.node == newcomer.node);
+    (topology.get_node(slot.node))
+        .filter(|node| node.id == newcomer.node && !slot.is_available(topology) && !has_begun)
 }

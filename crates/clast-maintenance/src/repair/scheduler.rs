@@ -1,4 +1,4 @@
-//! Starts repairs when they are due, and moves when few repairs are running.
+//! Starts repairs when they are due, and moves within their own budget.
 //!
 //! A change of a volume causes the assessment of that volume. A change of a node's state affects a
 //! large part of the volume table, which is then scanned without blocking the runtime's thread.
@@ -25,12 +25,10 @@ use crate::pacing::count_disks_per_gateway;
 /// The nodes admit the chains, so this only has to keep their queues from running empty.
 const VOLUMES_PER_DISK: usize = 2;
 const MIN_VOLUME_LIMIT: usize = 16;
-/// With six gateways, this fills the permits of a site of 2,000 disks.
+/// Moves have as many workers of their own. With six gateways, this fills the permits of a site of 2,000 disks.
 const MAX_VOLUME_LIMIT: usize = 256;
 /// Further workers for critical volumes, because each of the others may run for hours.
 const RESERVED_WORKER_COUNT: usize = 8;
-/// A move starts only while fewer volumes are running, which leaves workers free for repair.
-const MAX_MOVING_VOLUME_COUNT: usize = 4;
 
 /// Start times are on the wall clock, which may jump while the scheduler waits for one.
 const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -48,6 +46,9 @@ struct Scheduler {
     stuck_reasons: StuckReasons,
     tasks: JoinSet<Result<(), RepairError>>,
     running_volumes: HashMap<task::Id, Attempt>,
+    /// The newest move, until the view has its transfers. Concurrent plans would all correct the same
+    /// imbalance.
+    starting_move: Option<VolumeId>,
     /// At most one certification in advance.
     preparation: JoinSet<()>,
     /// The queued volumes that have had one since their last assessment.
@@ -56,6 +57,7 @@ struct Scheduler {
 
 struct Attempt {
     volume: VolumeId,
+    is_move: bool,
     start_time: Timestamp,
     /// `start_time` on the monotonic clock, because the wall clock may jump during the attempt.
     start_instant: Instant,
@@ -94,6 +96,7 @@ pub(super) async fn run_scheduler(coordinator: Arc<Coordinator>) {
         stuck_reasons,
         tasks: JoinSet::new(),
         running_volumes: HashMap::new(),
+        starting_move: None,
         preparation: JoinSet::new(),
         prepared_volumes: HashSet::new(),
     };
@@ -115,7 +118,7 @@ pub(super) async fn run_scheduler(coordinator: Arc<Coordinator>) {
         });
         scheduler.start_preparation(now);
         scheduler.update_metrics();
-        let may_move = scheduler.tasks.len() < MAX_MOVING_VOLUME_COUNT;
+        let may_move = scheduler.may_start_move();
         tokio::select! {
             result = views.changed() => match result {
                 Ok(()) => scheduler.update_view().await,
@@ -138,6 +141,9 @@ impl Scheduler {
             else {
                 continue;
             };
+            if volume.transfers.len() < previous.transfers.len() {
+                self.sweep.record_event();
+            }
             // A retry that advances may run for hours before it commits.
             if has_new_checkpoint(volume, previous) {
                 self.stuck_reasons.lock().remove(&id);
@@ -170,11 +176,15 @@ impl Scheduler {
             volumes.extend(&self.degraded_volumes);
             volumes.extend(self.stuck_reasons.lock().keys());
         }
-        changed_nodes.retain(|&node| self.view.count_node_volumes(node) > 0);
         let is_reassigned = !self
             .view
             .iter_working_gateways()
             .eq(previous.iter_working_gateways());
+        if is_reassigned || !changed_nodes.is_empty() || self.view.settings() != previous.settings()
+        {
+            self.sweep.record_event();
+        }
+        changed_nodes.retain(|&node| self.view.count_node_volumes(node) > 0);
         if is_reassigned || !changed_nodes.is_empty() {
             for volume in self.view.volumes() {
                 if is_reassigned
@@ -237,7 +247,11 @@ impl Scheduler {
         let view = Arc::clone(&self.view);
         let volume_limit = LazyCell::new(|| get_volume_limit(&view));
         while let Some(volume) = self.queue.pop_due_volume(now, |priority| {
-            has_free_worker(priority, self.tasks.len(), *volume_limit)
+            has_free_worker(
+                priority,
+                self.tasks.len() - count_moves(&self.running_volumes),
+                *volume_limit,
+            )
         }) {
             self.spawn_worker(volume);
         }
@@ -257,9 +271,18 @@ impl Scheduler {
         }
     }
 
+    fn may_start_move(&mut self) -> bool {
+        self.starting_move = self.starting_move.filter(|&id| {
+            self.is_running(id)
+                && (self.view.get_volume(id)).is_some_and(|volume| volume.transfers.is_empty())
+        });
+        self.starting_move.is_none() && count_moves(&self.running_volumes) < MAX_VOLUME_LIMIT
+    }
+
     fn start_move(&mut self) {
         let volume = self.sweep.find_volume(&self.coordinator, &self.view);
         if let Some(volume) = volume.filter(|&volume| !self.is_running(volume)) {
+            self.starting_move = Some(volume);
             self.spawn_worker(volume);
         }
     }
@@ -278,6 +301,8 @@ impl Scheduler {
             task.id(),
             Attempt {
                 volume,
+                is_move: (self.view.get_volume(volume))
+                    .is_some_and(|volume| volume.is_healthy(self.view.topology())),
                 start_time,
                 start_instant: Instant::now(),
                 is_outdated: false,
@@ -341,6 +366,10 @@ impl Scheduler {
     }
 }
 
+fn count_moves(attempts: &HashMap<task::Id, Attempt>) -> usize {
+    attempts.values().filter(|attempt| attempt.is_move).count()
+}
+
 /// Returns the number of volumes that one gateway repairs at a time.
 fn get_volume_limit(view: &ClusterView) -> usize {
     (VOLUMES_PER_DISK * count_disks_per_gateway(view)).clamp(MIN_VOLUME_LIMIT, MAX_VOLUME_LIMIT)
@@ -398,6 +427,7 @@ mod tests {
         let (mut queue, volume) = (RepairQueue::default(), VolumeId(1));
         let attempt = Attempt {
             volume,
+            is_move: false,
             start_time: Timestamp(0),
             start_instant: Instant::now() - Duration::from_secs(13),
             is_outdated: false,

@@ -1,41 +1,61 @@
 //! Finds volumes that have all their slots, and one to move.
 //!
 //! Whether a slot should move depends on every other volume of its site, so no change of one volume
-//! points to it. The volume table is swept periodically instead, in random order, so that a joining
-//! node gets a sample of old and new data.
+//! points to it. The volume table is swept instead, in random order, so that a joining node gets a
+//! sample of old and new data. An event that can allow a move starts the next pass early.
+
+use std::time::Duration;
 
 use clast_metadata::ClusterView;
 use clast_planner::VolumeId;
-use clast_planner::repair::{Newcomer, list_draining_slots};
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
-use super::receivers::list_repairing_sites;
 use super::{Coordinator, is_assigned};
 use crate::pacing::{MIN_SWEEP_PAUSE, get_sweep_pause};
 
 /// The mean number of this gateway's volumes that are examined without yielding to the runtime.
 const BATCH_LENGTH: usize = 64;
+/// After an event, the pause between two passes is shorter by this factor: 2.8 s for 140,000 volumes.
+const EVENT_PAUSE_DIVISOR: u32 = 100;
 
 pub(super) struct Sweep {
     remaining_volumes: Vec<VolumeId>,
-    resume_time: Instant,
+    /// When the last pass ended, and the pause after it if there is no event.
+    end_time: Instant,
+    pause: Duration,
+    /// Whether there has been an event since the last pass began.
+    has_event: bool,
 }
 
 impl Sweep {
     pub fn new() -> Self {
         Self {
             remaining_volumes: Vec::new(),
-            resume_time: Instant::now() + MIN_SWEEP_PAUSE,
+            end_time: Instant::now() + MIN_SWEEP_PAUSE,
+            pause: Duration::ZERO,
+            has_event: false,
         }
     }
 
+    /// Records a change that may allow a move of a volume which has been examined.
+    pub fn record_event(&mut self) {
+        self.has_event = true;
+    }
+
     pub async fn wait_until_due(&self) {
-        tokio::time::sleep_until(self.resume_time).await;
+        if self.remaining_volumes.is_empty() {
+            let divisor = if self.has_event {
+                EVENT_PAUSE_DIVISOR
+            } else {
+                1
+            };
+            tokio::time::sleep_until(self.end_time + self.pause / divisor).await;
+        }
         tokio::task::yield_now().await;
     }
 
-    /// Examines the next batch, and stops at the first volume of this gateway that has work.
+    /// Examines the next batch, and stops at the first volume of this gateway whose moves may start.
     pub fn find_volume(
         &mut self,
         coordinator: &Coordinator,
@@ -43,32 +63,20 @@ impl Sweep {
     ) -> Option<VolumeId> {
         let rng = &mut rand::rng();
         if self.remaining_volumes.is_empty() {
+            self.has_event = false;
             self.remaining_volumes
                 .extend(view.volumes().map(|volume| volume.id));
             self.remaining_volumes.shuffle(rng);
         }
         let planner = coordinator.planner.build_move_planner(view);
-        // A move would take disk time from the repair, which also changes the balance.
-        let repairing_sites = list_repairing_sites(coordinator.cluster.profile, view);
-        let competes_with_repair = |newcomer: &Newcomer| {
-            (view.topology().get_node(newcomer.node))
-                .is_some_and(|node| repairing_sites.contains(&node.site))
-        };
         let volume = std::iter::from_fn(|| self.remaining_volumes.pop())
             .take(BATCH_LENGTH * view.iter_working_gateways().count().max(1))
             .filter(|id| is_assigned(&coordinator.cluster, view, id.0))
             .filter_map(|id| view.get_volume(id))
             .filter(|volume| volume.transfers.is_empty() && volume.has_all_slots(view.topology()))
-            .find(|volume| {
-                // A drain without a destination is attempted too, so that it is reported as stuck.
-                if !list_draining_slots(view.topology(), volume).is_empty() {
-                    return true;
-                }
-                let moves = planner.plan_moves(volume, rng);
-                !moves.is_empty() && !moves.iter().any(competes_with_repair)
-            });
+            .find(|volume| planner.can_start_moves(volume, rng));
         if self.remaining_volumes.is_empty() {
-            self.resume_time = Instant::now() + get_sweep_pause(view);
+            (self.end_time, self.pause) = (Instant::now(), get_sweep_pause(view));
         }
         volume.map(|volume| volume.id)
     }

@@ -19,7 +19,7 @@ use clast_planner::repair::{
     Chain, ChainConstraints, ChainPlanner, PartialPlan, RangePlan, RepairPriority, Target,
     find_ranges_beyond_tolerance,
 };
-use clast_planner::{NodeId, Transfer, Volume};
+use clast_planner::{NodeId, Topology, Transfer, Volume};
 use clast_protocol::{ChainError, IoClass, TraceId};
 use clast_runtime::audit::get_batch_length;
 use futures::future::OptionFuture;
@@ -204,6 +204,7 @@ impl<'a> GroupTransfer<'a> {
                 .iter_nodes()
                 .filter(|&node| is_silent(peer_health, node)),
         );
+        avoided_helpers.extend(self.list_slow_helpers(view.topology(), volume));
         let partial = match volume.released.find_gaps(offset..length).into_iter().next() {
             Some(range) => {
                 self.plan_chains(&view, volume, &targets, range, is_traced, &avoided_helpers)?
@@ -235,6 +236,20 @@ impl<'a> GroupTransfer<'a> {
             view,
             plan,
         })
+    }
+
+    /// Returns the holders whose link or site is slow. If a newcomer is slow too, the fault may be the
+    /// link between its site and the others, which a chain within that site does not use.
+    fn list_slow_helpers(&self, topology: &Topology, volume: &Volume) -> Vec<NodeId> {
+        let find_slow_site = |id| {
+            let node = topology.get_node(id)?;
+            (self.coordinator.peer_health.is_slow(node)).then_some(node.site)
+        };
+        let newcomers = self.transfers.iter().map(|transfer| transfer.node);
+        let exempt_sites = Vec::from_iter(newcomers.filter_map(find_slow_site));
+        (volume.slots.iter().map(|slot| slot.node))
+            .filter(|&node| find_slow_site(node).is_some_and(|site| !exempt_sites.contains(&site)))
+            .collect()
     }
 
     /// Fails if a transfer has a fresh row although the fragments of the old one may be needed.

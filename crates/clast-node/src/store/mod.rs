@@ -247,7 +247,12 @@ impl Store {
 
     /// Draws a directory with room for `length` bytes in proportion to its free space. Always taking the
     /// emptiest one would put all files that are created together, and then grow together, on one disk.
-    fn choose_directory(&self, length: u64) -> Option<Arc<DataDirectory>> {
+    /// Only those with the fewest `unfinished_files` are candidates.
+    fn choose_directory(
+        &self,
+        length: u64,
+        unfinished_files: &[&SlotFile],
+    ) -> Option<Arc<DataDirectory>> {
         let mut directories = Vec::from_iter(self.iter_usable_directories());
         directories.retain(|directory| {
             directory.queue().get_health().state < DiskState::Stalled
@@ -258,6 +263,17 @@ impl Store {
         // If none has room, the file may still fit on the emptiest, because released ranges are holes.
         let min_size = length.min(candidates.iter().map(|&(size, _)| size).max()?);
         candidates.retain(|&(size, _)| size >= min_size);
+        let count_files = |directory: &Arc<DataDirectory>| {
+            let files = unfinished_files.iter();
+            files
+                .filter(|file| Arc::ptr_eq(file.directory(), directory))
+                .count()
+        };
+        let counts = candidates
+            .iter()
+            .map(|(_, directory)| count_files(directory));
+        let min_count = counts.min()?;
+        candidates.retain(|(_, directory)| count_files(directory) == min_count);
         let choice = candidates.choose_weighted(&mut rand::rng(), |&(size, _)| size + 1);
         choice.ok().map(|(_, directory)| Arc::clone(directory))
     }
@@ -304,9 +320,36 @@ mod tests {
             directory.set_metadata_reserve(directory.get_usable_bytes() - size);
         }
         for (length, expected) in [(1000, &paths[..]), (1001, &paths[1..]), (2000, &paths[1..])] {
-            let draw_path = |_| store.choose_directory(length).unwrap().path().to_owned();
+            let draw_path = |_| {
+                store
+                    .choose_directory(length, &[])
+                    .unwrap()
+                    .path()
+                    .to_owned()
+            };
             let chosen_paths = std::collections::BTreeSet::from_iter((0..100).map(draw_path));
             assert_eq!(chosen_paths, expected.iter().cloned().collect());
         }
+    }
+
+    #[tokio::test]
+    async fn concurrent_transfers_are_spread_evenly_over_the_directories() {
+        let root = tempfile::tempdir().unwrap();
+        let authority = Authority::generate(Profile::SMALL.group_layout(), 1).unwrap();
+        let bundle = authority.issue(Role::Node, "node", "site").unwrap();
+        let paths = ["a", "b", "c", "d"].map(|name| root.path().join(name));
+        let store = Store::new(&bundle, &paths).unwrap();
+        store.open_empty_directories().await.unwrap();
+        let mut counts = BTreeMap::<_, usize>::new();
+        for volume in 0..40 {
+            let id = clast_planner::SlotFileId {
+                volume: clast_planner::VolumeId(volume),
+                slot: clast_planner::SlotIndex(0),
+                generation: clast_planner::Generation(1),
+            };
+            let slot = store.get_or_insert_slot(id, 1).unwrap();
+            *counts.entry(slot.get_disk_id()).or_default() += 1;
+        }
+        assert_eq!(Vec::from_iter(counts.into_values()), [10; 4]);
     }
 }

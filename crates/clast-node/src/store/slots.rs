@@ -196,16 +196,21 @@ impl Store {
     ) -> Result<Arc<SlotFile>, SlotError> {
         let mut table = self.slots.write();
         table.check_presence(id)?;
-        Ok(Arc::clone(match table.files.entry(id) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                let directory = self
-                    .choose_directory(expected_length)
-                    .ok_or(SlotError::DiskStalled)?;
-                let context = Arc::clone(&self.context);
-                entry.insert(Arc::new(SlotFile::new(id, directory, context)))
-            }
-        }))
+        if let Some(slot) = table.files.get(&id) {
+            return Ok(Arc::clone(slot));
+        }
+        // A transfer keeps its disk busy, and an append does not.
+        let files = table.files.values().filter(|_| expected_length > 0);
+        let unfinished_files =
+            Vec::from_iter(files.map(AsRef::as_ref).filter(|file: &&SlotFile| {
+                file.get_write_epoch() == WriteEpoch::UNFINISHED && !file.is_lost()
+            }));
+        let directory = self
+            .choose_directory(expected_length, &unfinished_files)
+            .ok_or(SlotError::DiskStalled)?;
+        let slot = Arc::new(SlotFile::new(id, directory, Arc::clone(&self.context)));
+        table.files.insert(id, Arc::clone(&slot));
+        Ok(slot)
     }
 
     /// Deletes a slot file, if it exists. An absent one is listed again if its disk returns.

@@ -206,6 +206,7 @@ impl ChainPlanner<'_> {
                 Some(Helper {
                     slot: index,
                     group: layout.group_of(index.as_usize()),
+                    cross_group: layout.cross_group_of(index.as_usize()),
                     node: node.id,
                     site: node.site,
                     is_quarantined: node.quarantined,

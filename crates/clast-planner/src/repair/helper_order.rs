@@ -15,6 +15,7 @@ const MAX_SEARCH_STEP_COUNT: usize = 4096;
 pub(super) struct Helper {
     pub slot: SlotIndex,
     pub group: usize,
+    pub cross_group: Option<usize>,
     pub node: NodeId,
     pub site: SiteId,
     pub is_quarantined: bool,

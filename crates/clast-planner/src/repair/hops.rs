@@ -2,7 +2,9 @@
 //!
 //! A hop that combines sends every row in transit. A *source* instead sends only its stored
 //! fragment, to the next hop that combines, so the rows in transit pass one node of each site.
-//! That hop is in the source's group, so no number of chains shows it the fragments of another (I4).
+//! A chain within one cross group has one slot in each site, and all but the last are sources: that
+//! sends as many rows between sites, in two steps instead of five. A hop shares a local check with its
+//! sources, so no number of chains shows it the fragments of a slot outside its two checks (I4).
 
 use clast_codec::{RankTracker, solve_weights};
 use rand::{Rng, SeedableRng};
@@ -68,12 +70,14 @@ pub(super) fn build_hops(
 ) -> Vec<Hop> {
     // A row in transit is represented by its weights over the first `combined_count` helpers.
     let (mut inputs, mut combined_count): (Vec<&[u8]>, _) = (Vec::new(), 0);
+    let is_one_cross_group = (path.iter())
+        .all(|helper| helper.cross_group.is_some() && helper.cross_group == path[0].cross_group);
     let mut hops = Vec::with_capacity(path.len());
     for (position, helper) in path.iter().enumerate() {
         let next_helper = path.get(position + 1);
-        let is_source = next_helper
-            .is_some_and(|next| (next.site, next.group) == (helper.site, helper.group))
-            && inputs.len() + position + 1 - combined_count < max_input_count;
+        let is_source = next_helper.is_some_and(|next| {
+            is_one_cross_group || (next.site, next.group) == (helper.site, helper.group)
+        }) && inputs.len() + position + 1 - combined_count < max_input_count;
         let mut weights = Vec::new();
         if !is_source {
             let mut basis = RankTracker::new(position + 1);

@@ -17,6 +17,7 @@ mod feasibility;
 mod helper_order;
 mod hops;
 mod local_checks;
+mod move_budget;
 #[cfg(test)]
 mod move_tests;
 mod moves;
@@ -41,6 +42,7 @@ pub use evacuation::{
     Evacuation, EvacuationError, holds_needed_fragments, list_needed_files, plan_evacuation,
 };
 pub use hops::Hop;
+pub use move_budget::MoveBudget;
 pub use moves::{MovePlanner, Rebalancing, list_draining_slots};
 pub use newcomers::{Newcomer, SpaceRequirements, choose_newcomers, choose_next_newcomers};
 pub use partial::{AuditedFiles, PartialPlan, Substitution};

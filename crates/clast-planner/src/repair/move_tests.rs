@@ -134,6 +134,31 @@ impl Cluster {
         panic!("moves have not stopped after {move_count}");
     }
 
+    /// Starts moves, without committing any, until the budget allows no more. Returns the number of
+    /// transfers that each node then receives.
+    fn start_moves(&mut self) -> BTreeMap<NodeId, usize> {
+        let mut counts = self.count_slots();
+        for index in 0..self.volumes.len() {
+            let (topology, volume) = (&self.topology, &self.volumes[index]);
+            let running = (self.volumes.iter()).filter(|volume| !volume.transfers.is_empty());
+            let planner = MovePlanner::new(PROFILE, topology, counts.clone(), |_| true, Immediate)
+                .with_budget(MoveBudget::new(PROFILE, topology, running));
+            if volume.has_all_slots(topology) && planner.can_start_moves(volume, &mut self.rng) {
+                for newcomer in planner.plan_moves(volume, &mut self.rng) {
+                    let holder = self.volumes[index].slots[newcomer.slot.as_usize()].node;
+                    *counts.get_mut(&holder).unwrap() -= 1;
+                    *counts.get_mut(&newcomer.node).unwrap() += 1;
+                    add_transfer(&mut self.volumes[index], newcomer);
+                }
+            }
+        }
+        let mut transfer_counts = BTreeMap::new();
+        for transfer in self.volumes.iter().flat_map(|volume| &volume.transfers) {
+            *transfer_counts.entry(transfer.node).or_default() += 1;
+        }
+        transfer_counts
+    }
+
     fn has_one_site_per_group(&self) -> bool {
         self.volumes.iter().all(|volume| {
             has_one_site_per_group(
@@ -154,6 +179,17 @@ impl Cluster {
             &mut self.rng,
         )
     }
+}
+
+fn add_transfer(volume: &mut Volume, Newcomer { slot, node }: Newcomer) {
+    volume.transfers.push(crate::Transfer {
+        slot,
+        node,
+        generation: Generation(2),
+        row: vec![0; 32],
+        audited_length: 0,
+        omitted: Default::default(),
+    });
 }
 
 fn count_largest_site(topology: &Topology, volume: &Volume) -> usize {
@@ -377,4 +413,41 @@ fn released_ranges_need_no_space_on_the_target_of_a_drain() {
     cluster.modify_nodes([holder.0], |node| node.membership = Membership::Draining);
     cluster.plan_evacuation().unwrap();
     assert_eq!(cluster.apply_moves(Disabled), 1);
+}
+
+#[test]
+fn each_joining_node_receives_three_moves_per_disk_at_once() {
+    let mut cluster = Cluster::new(6, 30);
+    cluster.add_volumes(200);
+    let [small, large] = [(); 2].map(|()| cluster.add_node(0, TERABYTE));
+    cluster.modify_nodes([large.0], |node| {
+        node.disks.entries = vec![Default::default(); 4]
+    });
+    assert_eq!(cluster.start_moves(), [(small, 3), (large, 12)].into());
+}
+
+#[test]
+fn a_repair_postpones_rebalancing_in_its_own_site_and_no_drain() {
+    let mut cluster = Cluster::new(6, 30);
+    cluster.add_volumes(200);
+    let [near, far] = [0, 1].map(|site| cluster.add_node(site, TERABYTE));
+    let (slot, _) = (cluster.volumes[0].iter_slots())
+        .find(|(_, slot)| slot.node.0 < 30)
+        .unwrap();
+    let lost = &mut cluster.volumes[0].slots[slot.as_usize()];
+    lost.state = crate::SlotState::Lost;
+    let node = lost.node;
+    add_transfer(&mut cluster.volumes[0], Newcomer { slot, node });
+    assert_eq!(cluster.start_moves(), [(node, 1), (far, 3)].into());
+
+    cluster.volumes[1..]
+        .iter_mut()
+        .for_each(|volume| volume.transfers.clear());
+    cluster.modify_nodes([(node.0 + 1) % 30], |node| {
+        node.membership = Membership::Draining
+    });
+    let counts = cluster.start_moves();
+    let site_count: usize = counts.range(..NodeId(30)).map(|(_, count)| count).sum();
+    // The node sends four. The empty node takes three, and the repair is the other transfer.
+    assert_eq!((counts[&near], site_count), (3, 2));
 }

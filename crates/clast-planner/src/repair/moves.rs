@@ -14,7 +14,7 @@ use clast_codec::{LayoutKind, Profile};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::{Newcomer, choose_newcomers, get_site};
+use super::{MoveBudget, Newcomer, choose_newcomers, get_site};
 use crate::capacity::{can_store, get_capacity};
 use crate::{Membership, Node, NodeId, SiteId, SlotIndex, Topology, Volume};
 
@@ -22,6 +22,8 @@ use crate::{Membership, Node, NodeId, SiteId, SlotIndex, Topology, Volume};
 const BALANCE_TOLERANCE: f64 = 0.05;
 /// The largest imbalance whose correction can wait, in multiples of the tolerance.
 const MAX_DEFERRED_DEVIATION: f64 = 2.0;
+/// Added to the slot count of a node that has no budget, which makes it a drain's last choice.
+const BUSY_NODE_PENALTY: usize = 1 << 24;
 
 #[derive(Default)]
 struct Site<'a> {
@@ -67,6 +69,7 @@ pub struct MovePlanner<'a> {
     sites: BTreeMap<SiteId, Site<'a>>,
     slot_counts: BTreeMap<NodeId, usize>,
     rebalancing: Rebalancing,
+    budget: MoveBudget,
 }
 
 impl<'a> MovePlanner<'a> {
@@ -104,7 +107,30 @@ impl<'a> MovePlanner<'a> {
             sites,
             slot_counts,
             rebalancing,
+            budget: MoveBudget::default(),
         }
+    }
+
+    /// Makes the plans account for the moves under way.
+    pub fn with_budget(self, budget: MoveBudget) -> Self {
+        Self { budget, ..self }
+    }
+
+    /// Returns whether `volume` has moves within the budget. So has a drain without a destination,
+    /// whose attempt then reports it as stuck.
+    pub fn can_start_moves(&self, volume: &Volume, rng: &mut impl Rng) -> bool {
+        let draining_slots = list_draining_slots(self.topology, volume);
+        if draining_slots.is_empty() {
+            return !self.plan_moves(volume, rng).is_empty();
+        }
+        let get_holder =
+            |slot: &SlotIndex| self.topology.get_node(volume.slots[slot.as_usize()].node);
+        (draining_slots.iter().filter_map(get_holder)).any(|node| self.budget.can_send(node))
+            && (self.plan_drain(volume, rng).iter()).all(|newcomer| self.has_budget(newcomer.node))
+    }
+
+    fn has_budget(&self, receiver: NodeId) -> bool {
+        (self.topology.get_node(receiver)).is_some_and(|node| self.budget.can_receive(node))
     }
 
     /// Returns the next moves of `volume`, which must have all its slots. Together they satisfy I3.
@@ -174,7 +200,9 @@ impl<'a> MovePlanner<'a> {
             volume,
             &list_draining_slots(self.topology, volume),
             is_usable,
-            |node| self.get_slot_count(node),
+            |node| {
+                self.get_slot_count(node) + BUSY_NODE_PENALTY * usize::from(!self.has_budget(node))
+            },
             rng,
         )
     }
@@ -267,6 +295,7 @@ impl<'a> MovePlanner<'a> {
             .filter_map(|(index, slot)| Some((index, self.topology.get_node(slot.node)?)))
             // A node seems overloaded until the slots of its draining disk have left.
             .filter(|(_, node)| node.site == site && !node.disks.has_unfinished_drain())
+            .filter(|(_, node)| self.budget.can_send(node))
             .collect();
         holders.shuffle(rng);
         let (slot, source) = holders
@@ -298,7 +327,8 @@ impl<'a> MovePlanner<'a> {
             .iter()
             .copied()
             .filter(|node| {
-                can_store(node, volume.get_stored_length())
+                self.budget.can_rebalance_to(node)
+                    && can_store(node, volume.get_stored_length())
                     && volume.slots.iter().all(|slot| slot.node != node.id)
             })
     }

@@ -329,6 +329,42 @@ async fn concurrent_repairs_do_not_all_choose_the_emptiest_node() {
 }
 
 #[tokio::test]
+async fn lost_slots_of_a_live_node_are_spread_over_its_site() {
+    let fixture = Fixture::start("--nodes 18 --volume-size 1MiB --repair-delay 1h");
+    let cluster = &fixture.cluster;
+    // The low rate makes the repairs overlap.
+    fixture.run_command("cluster set --rebalance off --node-repair-rate 128KiB");
+    fixture.store_objects().await;
+    let holder = fixture.find_node("node-0").await.unwrap();
+    cluster.run_dev("kill", &[&holder.name]);
+    fs::remove_dir_all(cluster.get_data_directory(&holder.name).join("volumes")).unwrap();
+    cluster.run_dev("start", &[&holder.name]);
+    wait_until("the slots are restored", async || {
+        let status = fixture.get_status().await;
+        status.repair.restored_bytes > 0 && status.degraded_volume_count == 0
+    })
+    .await;
+    let slot_count = fixture.find_node(&holder.name).await.unwrap().slot_count;
+    assert!(
+        slot_count < holder.slot_count,
+        "the node received all of its {slot_count} slots"
+    );
+    fixture.verify_objects(1).await;
+}
+
+#[tokio::test]
+async fn node_repair_rate_follows_the_disks_unless_it_is_set() {
+    let fixture = Fixture::start("--nodes 9");
+    wait_until("a rate of 256MiB is fixed", async || {
+        let output = fixture.run_command("cluster set --node-repair-rate 256MiB");
+        output.contains("node-repair-rate\t256.0 MiB/s\n")
+    })
+    .await;
+    let output = fixture.run_command("cluster set --node-repair-rate auto");
+    assert!(output.contains("256.0 MiB/s, or 48.0 MiB/s per disk"));
+}
+
+#[tokio::test]
 async fn a_throttled_transfer_survives_its_newcomer_a_helper_and_its_coordinator() {
     const RATE: u64 = 64 << 10;
     const SLOT_HEADER_LENGTH: usize = 4096;

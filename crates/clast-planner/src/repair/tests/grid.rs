@@ -126,6 +126,8 @@ fn every_loss_within_one_site_takes_cross_groups_and_then_its_own_group() {
                 for chain in chains {
                     assert_eq!(chain.hops.len(), cross_helper_count);
                     assert_eq!(chain.count_transferred_fragments(), cross_helper_count);
+                    let sources = chain.hops.iter().filter(|hop| hop.is_source());
+                    assert_eq!(sources.count(), cross_helper_count - 1);
                     assert!(
                         chain
                             .hops
