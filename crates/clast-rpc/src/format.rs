@@ -79,13 +79,15 @@ impl FormatVersion {
     pub const DISK_DRAINS: Self = Self(25);
     /// A replica that is behind the leader's log copies the export of another member.
     pub const REPLICA_EXPORTS: Self = Self(26);
+    /// Nodes admit the streams of recode chains, and the setting `is_node_repair_rate_fixed`.
+    pub const STREAM_ADMISSION: Self = Self(27);
 
     /// The oldest version in which a cluster runs. A peer that does not support it is refused, so a
     /// gateway activates it without asking. Earlier versions remain only in stored data and logs.
     pub const OLDEST_RUNNING: Self = Self::V18;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::REPLICA_EXPORTS;
+    pub const LATEST: Self = Self::STREAM_ADMISSION;
 }
 
 impl fmt::Display for FormatVersion {

@@ -6,6 +6,7 @@ use clast_codec::LayoutKind;
 use clast_metadata::{ClusterSettings, MetadataError, Rejection};
 use clast_planner::layout_fit::check_layout_fit;
 use clast_planner::repair::RepairMode;
+use clast_rpc::FormatVersion;
 use serde::{Deserialize, Serialize};
 
 use super::MembershipCommands;
@@ -17,6 +18,9 @@ use crate::pacing::get_scrub_interval;
 pub struct SettingsUpdate {
     /// The new rate per node.
     pub node_repair_rate: Option<u64>,
+    /// Makes the rate of each node follow its disks again, unless `node_repair_rate` is present.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reset_node_repair_rate: bool,
     /// The new rate per pair of sites.
     pub site_repair_rate: Option<u64>,
     /// Turns rebalancing on or off.
@@ -43,6 +47,9 @@ pub struct SettingsUpdate {
 pub struct SettingsReport {
     /// The most bytes per second that repair makes one node send, and receive.
     pub node_repair_rate: u64,
+    /// Unless `node_repair_rate` was set, a node has this rate for each disk if that is more.
+    #[serde(default)]
+    pub node_repair_rate_per_disk: Option<u64>,
     /// The most bytes per second that repair sends from one site to another.
     pub site_repair_rate: u64,
     /// Whether slots move to balance a site and to reunite a group.
@@ -65,11 +72,14 @@ pub struct SettingsReport {
 }
 
 impl SettingsUpdate {
-    fn apply_to(self, settings: &mut ClusterSettings) {
+    fn apply_to(self, settings: &mut ClusterSettings, format: FormatVersion) {
+        if self.node_repair_rate.is_some() || self.reset_node_repair_rate {
+            settings.set_node_repair_rate(self.node_repair_rate);
+            settings.is_node_repair_rate_fixed &= format >= FormatVersion::STREAM_ADMISSION;
+        }
         let scrub_interval = self.scrub_interval_seconds.map(Duration::from_secs);
         let retirement_delay = self.retirement_delay_seconds.map(Duration::from_secs);
         *settings = ClusterSettings {
-            node_repair_rate: self.node_repair_rate.unwrap_or(settings.node_repair_rate),
             site_repair_rate: self.site_repair_rate.unwrap_or(settings.site_repair_rate),
             rebalance: self.rebalance.unwrap_or(settings.rebalance),
             scrub_interval: scrub_interval.or(settings.scrub_interval),
@@ -111,7 +121,7 @@ impl MembershipCommands {
         }
         let settings = cluster
             .metadata
-            .update_settings(|settings| update.apply_to(settings))
+            .update_settings(|settings| update.apply_to(settings, cluster.rpc.get_active_format()))
             .await?;
         cluster.refresh_view().await?;
         let layout = settings
@@ -119,6 +129,7 @@ impl MembershipCommands {
             .kind();
         Ok(SettingsReport {
             node_repair_rate: settings.node_repair_rate,
+            node_repair_rate_per_disk: settings.get_repair_rate_per_disk(),
             site_repair_rate: settings.site_repair_rate,
             rebalance: settings.rebalance,
             scrub_interval_seconds: get_scrub_interval(cluster, self.default_scrub_interval)

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use clast_metadata::ClusterView;
+use clast_planner::capacity::count_disks;
 use clast_planner::repair::{Chain, RangePlan};
 use clast_planner::{GatewayId, NodeId, SiteId, Topology, rendezvous};
 use clast_runtime::cluster::ClusterHandle;
@@ -139,8 +140,9 @@ impl Throttle {
 }
 
 /// Returns the bytes per second that chains may make `node` send, and receive.
-pub(super) fn get_node_rate(view: &ClusterView, _node: NodeId) -> u64 {
-    view.settings().node_repair_rate
+pub(super) fn get_node_rate(view: &ClusterView, node: NodeId) -> u64 {
+    let disk_count = view.topology().get_node(node).map_or(1, count_disks);
+    view.settings().get_node_repair_rate(disk_count)
 }
 
 fn get_length_limit(rate: f64, fragment_count: usize) -> u64 {

@@ -19,6 +19,10 @@ use crate::request::{Command, Query};
 
 /// The minimum keeps a mistyped rate, such as one without a unit, from stopping repair.
 const RATE_RANGE: RangeInclusive<u64> = 64 << 10..=1 << 40;
+/// The default rate of a node with few disks.
+const DEFAULT_NODE_RATE: u64 = 256 << 20;
+/// A quarter of a hard disk's rate. With 19 disks, that leaves client reads room on a link of 10 Gbit/s.
+const DEFAULT_RATE_PER_DISK: u64 = 48 << 20;
 const DURATION_RANGE: RangeInclusive<Duration> =
     Duration::from_secs(1)..=Duration::from_hours(3650 * 24);
 
@@ -34,8 +38,11 @@ const DEFAULT_BACKFILL_RATE: u64 = 5000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct ClusterSettings {
-    /// The most bytes per second that repair makes one node send, and receive.
+    /// The most bytes per second that repair makes one node send, and receive. See [`Self::get_node_repair_rate`].
     pub node_repair_rate: u64,
+    /// Whether an operator has set `node_repair_rate` to the value that it has by default.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_node_repair_rate_fixed: bool,
     /// The most bytes per second that repair sends from one site to another.
     pub site_repair_rate: u64,
     /// Whether slots move to balance a site and to reunite a group.
@@ -63,7 +70,8 @@ pub struct ClusterSettings {
 impl Default for ClusterSettings {
     fn default() -> Self {
         Self {
-            node_repair_rate: 256 << 20,
+            node_repair_rate: DEFAULT_NODE_RATE,
+            is_node_repair_rate_fixed: false,
             site_repair_rate: 1 << 30,
             rebalance: true,
             scrub_interval: None,
@@ -78,6 +86,24 @@ impl Default for ClusterSettings {
 }
 
 impl ClusterSettings {
+    /// Sets the rate of every node, or with `None` makes it follow each node's disks.
+    pub fn set_node_repair_rate(&mut self, rate: Option<u64>) {
+        self.node_repair_rate = rate.unwrap_or(DEFAULT_NODE_RATE);
+        self.is_node_repair_rate_fixed = rate == Some(DEFAULT_NODE_RATE);
+    }
+
+    /// Returns the rate that each disk gives its node, unless an operator has set the nodes' rate.
+    pub fn get_repair_rate_per_disk(&self) -> Option<u64> {
+        (self.node_repair_rate == DEFAULT_NODE_RATE && !self.is_node_repair_rate_fixed)
+            .then_some(DEFAULT_RATE_PER_DISK)
+    }
+
+    /// Returns the most bytes per second that repair makes a node with `disk_count` disks send, and receive.
+    pub fn get_node_repair_rate(&self, disk_count: usize) -> u64 {
+        let disk_rate = self.get_repair_rate_per_disk().unwrap_or(0);
+        self.node_repair_rate.max(disk_rate * disk_count as u64)
+    }
+
     /// Returns the layout of new volumes, where the nodes allow it.
     ///
     /// [`RepairMode::Fresh`] redraws every row, which would break the checks of cross groups.
@@ -137,6 +163,9 @@ impl Command for ReplaceSettings {
     type Response = ();
 
     fn get_required_format(&self) -> FormatVersion {
+        if self.settings.is_node_repair_rate_fixed {
+            return FormatVersion::STREAM_ADMISSION;
+        }
         if self.settings.layout.is_some() {
             return FormatVersion::GRID_LAYOUT;
         }
@@ -188,5 +217,25 @@ impl Command for ReplaceSettings {
         }
         SETTINGS.put(transaction, (), &settings)?;
         record_change(transaction, Entity::Settings)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn node_repair_rate_follows_the_disks_unless_it_is_set() {
+        let mut settings = ClusterSettings::default();
+        for (rate, expected_mebibytes) in [
+            (Some(1 << 20), [1, 1]),
+            (Some(256 << 20), [256, 256]),
+            (None, [256, 912]),
+        ] {
+            settings.set_node_repair_rate(rate);
+            let rates = [1, 19].map(|disk_count| settings.get_node_repair_rate(disk_count) >> 20);
+            assert_eq!(rates, expected_mebibytes);
+        }
+        assert_eq!(settings, ClusterSettings::default());
     }
 }

@@ -11,11 +11,15 @@ use humantime::Duration;
 use crate::output::{Report, ReportArguments};
 use crate::units::parse_duration;
 
+/// Bytes per second, or `None` for `auto`.
+#[derive(Clone, Copy)]
+struct NodeRate(Option<u64>);
+
 #[derive(Args)]
 pub struct SetArguments {
-    /// Most repair traffic per second that one node sends, and receives, such as 100MiB
-    #[arg(long, value_name = "SIZE", value_parser = parse_rate)]
-    node_repair_rate: Option<u64>,
+    /// Most repair traffic per second that one node sends, and receives, such as 100MiB; auto follows its disks
+    #[arg(long, value_name = "SIZE|auto", value_parser = parse_node_rate)]
+    node_repair_rate: Option<NodeRate>,
     /// Most repair traffic per second from one site to another
     #[arg(long, value_name = "SIZE", value_parser = parse_rate)]
     site_repair_rate: Option<u64>,
@@ -47,7 +51,8 @@ pub struct SetArguments {
 impl SetArguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let update = SettingsUpdate {
-            node_repair_rate: self.node_repair_rate,
+            node_repair_rate: self.node_repair_rate.and_then(|rate| rate.0),
+            reset_node_repair_rate: matches!(self.node_repair_rate, Some(NodeRate(None))),
             site_repair_rate: self.site_repair_rate,
             rebalance: self.rebalance,
             scrub_interval_seconds: self.scrub_interval.map(|interval| interval.as_secs()),
@@ -68,12 +73,20 @@ fn parse_rate(text: &str) -> Result<u64, String> {
     size.parse().map(|ByteSize(byte_count)| byte_count)
 }
 
+fn parse_node_rate(text: &str) -> Result<NodeRate, String> {
+    let rate = (text != "auto").then(|| parse_rate(text));
+    rate.transpose().map(NodeRate)
+}
+
 impl Report for SettingsReport {
     fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
         let format_seconds = |seconds| Duration::from(std::time::Duration::from_secs(seconds));
+        let disk_rate = (self.node_repair_rate_per_disk)
+            .map(|rate| format!(", or {}/s per disk if that is more", ByteSize(rate)))
+            .unwrap_or_default();
         writeln!(
             output,
-            "node-repair-rate\t{}/s\nsite-repair-rate\t{}/s\nrebalance\t{}\nscrub-interval\t{}\nretirement-delay\t{}\nmax-stripe-depth\t{}",
+            "node-repair-rate\t{}/s{disk_rate}\nsite-repair-rate\t{}/s\nrebalance\t{}\nscrub-interval\t{}\nretirement-delay\t{}\nmax-stripe-depth\t{}",
             ByteSize(self.node_repair_rate),
             ByteSize(self.site_repair_rate),
             if self.rebalance { "on" } else { "off" },

@@ -357,7 +357,7 @@ async fn node_repair_rate_follows_the_disks_unless_it_is_set() {
     let fixture = Fixture::start("--nodes 9");
     wait_until("a rate of 256MiB is fixed", async || {
         let output = fixture.run_command("cluster set --node-repair-rate 256MiB");
-        output.contains("node-repair-rate\t256.0 MiB/s\n")
+        output.contains(" 256.0 MiB/s\n")
     })
     .await;
     let output = fixture.run_command("cluster set --node-repair-rate auto");
