@@ -17,10 +17,10 @@ use clast_protocol::record::get_record_length;
 use clast_protocol::{
     AdmitStream, Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, Combine,
     CountHoleBytes, DISK_PROBE_TIMEOUT, Deallocate, DeleteSlot, Deliver, EndTrace, FindSlotHeaders,
-    FinishTransfer, GetElapsedTime, GetMetrics, IoClass, IoReport, ListDiskContent,
-    ListSlotHeaders, ListSlots, MAX_READ_LENGTH, NodeMetrics, NodeReport, NodeTimes, OpenSlot,
-    Probe, ProbeDisks, Read, ReadSource, Recode, ReleaseStream, ReloadDiskDrains, RepairTraffic,
-    RunChain, SlotError, SurveySlot,
+    FinishTransfer, GetElapsedTime, GetMetrics, InterruptTransfer, IoClass, IoReport,
+    ListDiskContent, ListSlotHeaders, ListSlots, MAX_READ_LENGTH, NodeMetrics, NodeReport,
+    NodeTimes, OpenSlot, Probe, ProbeDisks, Read, ReadSource, Recode, ReleaseStream,
+    ReloadDiskDrains, RepairTraffic, RunChain, SlotError, SurveySlot,
 };
 use clast_raft::RaftClient;
 use clast_rpc::{Bundle, Client, FormatVersion, Identity, Method, Payload, Router};
@@ -222,6 +222,13 @@ impl StorageNode {
             let records = crate::forgery::intercept_delivery(node.get_profile(), records);
             let slot = node.get_slot(request.slot_file)?;
             add_empty_payload(slot.store_delivery(caller, request, records).await)
+        });
+        self.register_method(router, async |node, _, request: InterruptTransfer, _| {
+            let slot = node.get_slot(request.slot_file)?;
+            add_empty_payload(
+                slot.run_operation(request.class, move |slot| slot.interrupt_transfer(request))
+                    .await,
+            )
         });
         self.register_method(router, async |node, _, request: FinishTransfer, _| {
             let slot = node.get_slot(request.slot_file)?;

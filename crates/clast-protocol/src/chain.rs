@@ -315,3 +315,13 @@ pub struct FinishTransfer {
 }
 define_method!(FinishTransfer => Result<(), SlotError>,
     id: 314, lane: Control, caller: Gateway, cancellable: false);
+
+/// Ends a transfer whose chain has failed, and returns the end of the prefix that is durable.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct InterruptTransfer {
+    pub slot_file: SlotFileId,
+    pub transfer: TransferId,
+    pub class: IoClass,
+}
+define_method!(InterruptTransfer => Result<u64, SlotError>,
+    id: 317, lane: Control, caller: Gateway, cancellable: false);

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 
 use crate::{
     BeginTransfer, ChainClaims, ChainError, ChainPlan, ChainReport, ChainTarget, FinishTransfer,
-    RepairTraffic, RunChain, SlotError, TransferId,
+    InterruptTransfer, RepairTraffic, RunChain, SlotError, TransferId,
 };
 
 /// Bounds how long hops remember a ticket. It is also the clock skew that repair tolerates.
@@ -87,6 +87,19 @@ impl<'a> ChainRun<'a> {
             class: self.plan.class,
         })
         .await
+        .map(drop)
+    }
+
+    /// Ends a run whose stream has failed. Returns the offset up to which every target claims to hold
+    /// durable, unaudited records, unless that is the start of the span.
+    pub async fn interrupt_transfers(self) -> Option<u64> {
+        let calls = call_targets(self.client, self.plan, |target| InterruptTransfer {
+            slot_file: target.slot_file,
+            transfer: self.transfer,
+            class: self.plan.class,
+        });
+        let (span, end) = (&self.plan.span, calls.await.ok()?.into_iter().min()?);
+        (end > span.range.start && span.contains_range(&(span.range.start..end))).then_some(end)
     }
 }
 
@@ -94,7 +107,7 @@ async fn call_targets<M: Method<Error = SlotError>>(
     client: &Client,
     plan: &ChainPlan,
     build_request: impl Fn(&ChainTarget) -> M,
-) -> Result<(), ChainError> {
+) -> Result<Vec<M::Response>, ChainError> {
     let calls = (0..plan.targets.len()).map(|index| {
         let target = &plan.targets[index];
         let request = build_request(target);
@@ -102,10 +115,11 @@ async fn call_targets<M: Method<Error = SlotError>>(
             client
                 .call(&target.peer, &request, Payload::empty(), plan.hop_timeout)
                 .await
+                .map(|(response, _)| response)
                 .map_err(|error| ChainError::from_target_call(index, error))
         }
     });
-    try_join_all(calls).await.map(drop)
+    try_join_all(calls).await
 }
 
 async fn call_last_hop(

@@ -25,6 +25,8 @@ use super::{Coordinator, wait_for_view};
 
 /// The length of all outputs of a hop in a traced run. The hop retains them and its inputs.
 const TRACE_LENGTH: u64 = 8 << 20;
+/// Short enough that it cannot make the outage of a helper look like a stall.
+const INTERRUPT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Why a span must be streamed again.
 pub(super) struct SpanFailure {
@@ -34,6 +36,8 @@ pub(super) struct SpanFailure {
     pub unreachable_node: Option<NodeId>,
     /// Whether the chains ran for long enough that a timeout may have expired.
     pub is_stall: bool,
+    /// The end of the unaudited prefix that all targets of the span had stored by then.
+    pub stored_end: Option<u64>,
 }
 
 impl SpanFailure {
@@ -236,7 +240,21 @@ impl RepairSpan<'_> {
             }
         };
         wait.duration = start_time.unwrap_or_else(Instant::now) - arrival_time;
-        let report = result?;
+        let report = match result {
+            Ok(report) => report,
+            Err(mut failure) => {
+                // A traced span is short, and other errors can be those of a target or of the data.
+                if self.plan.chains.len() == 1
+                    && !self.is_traced()
+                    && matches!(failure.error, ChainError::HopUnreachable { .. })
+                {
+                    let interruption =
+                        tokio::time::timeout(INTERRUPT_TIMEOUT, run.interrupt_transfers());
+                    failure.stored_end = interruption.await.ok().flatten();
+                }
+                return Err(failure);
+            }
+        };
         run.finish_transfers(report.end).await.map_err(to_failure)?;
         Ok(report)
     }
@@ -312,6 +330,7 @@ impl RepairSpan<'_> {
             error,
             unreachable_node: unreachable_target.map(|target| targets[target].node),
             is_stall: false,
+            stored_end: None,
         }
     }
 
@@ -321,6 +340,7 @@ impl RepairSpan<'_> {
             error: ChainError::HopUnreachable { hop, message },
             unreachable_node: Some(self.plan.chains[chain_index].hops[hop].node),
             is_stall: false,
+            stored_end: None,
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Each group advances on its own, span by span, and audits one span while it streams the next.
 //! The helpers are planned anew for every span, so a helper that dies, stalls or has a damaged
-//! range costs at most two spans.
+//! range costs at most two spans. What a chain has stored before a helper stops answering is audited
+//! and kept.
 //!
 //! A span that fails for no visible reason is repeated in short traced spans. They fill the targets
 //! like any other, so a liar must either let the transfer advance or expose one of its edges.
@@ -152,7 +153,16 @@ impl<'a> GroupTransfer<'a> {
                     self.record_rate(&span, &report);
                     unaudited = Some((span, report.ends));
                 }
-                Some((span, Err(failure))) => self.handle_failure(&span, failure).await?,
+                Some((span, Err(failure))) => {
+                    let stored_end = failure.stored_end;
+                    self.handle_failure(&span, failure).await?;
+                    if let Some(end) = stored_end
+                        && span.audit_targets(&[end]).await.is_ok()
+                    {
+                        tracing::info!(volume = %self.volume.id, end, "kept the prefix of a failed span");
+                        self.record_progress(&span, end).await;
+                    }
+                }
                 None => {}
             }
         }

@@ -58,6 +58,12 @@ pub async fn serve_batch(
         )));
     }
     hop.claim_range(range.clone())?;
+    #[cfg(feature = "fault-injection")]
+    if range.start > hop.plan().span.range.start
+        && clast_faults::is_fault_set("hang_after_first_batch")
+    {
+        future::pending::<()>().await;
+    }
 
     let (mut traffic, outputs) = if hop.get_entry().is_source() {
         (

@@ -12,7 +12,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use clast_planner::{RangeSet, WriteEpoch};
-use clast_protocol::{BeginTransfer, Deliver, FinishTransfer, IoClass, SlotError, TransferId};
+use clast_protocol::{
+    BeginTransfer, Deliver, FinishTransfer, InterruptTransfer, IoClass, SlotError, TransferId,
+};
 use clast_rpc::Identity;
 
 use super::disk::DiskFile;
@@ -155,6 +157,20 @@ impl SlotFile {
             }
         }
         Ok(transfer.deferred.contains_key(&transfer.written_end))
+    }
+
+    /// Implements [`InterruptTransfer`]. Blocks.
+    pub fn interrupt_transfer(&self, request: InterruptTransfer) -> Result<u64, SlotError> {
+        let end = (self.lock_writer()?.find_transfer(request.transfer))
+            .and_then(|transfer| Some(transfer.open.as_ref()?.written_end))
+            .ok_or(SlotError::NotOpen)?;
+        self.finish_transfer(FinishTransfer {
+            slot_file: request.slot_file,
+            transfer: request.transfer,
+            end,
+            class: request.class,
+        })?;
+        Ok(end)
     }
 
     /// Implements [`FinishTransfer`]. Blocks.

@@ -441,6 +441,45 @@ async fn a_silent_helper_is_dropped_although_it_is_listed_as_up() {
 }
 
 #[tokio::test]
+#[cfg_attr(not(feature = "fault-injection"), ignore = "needs a stalling helper")]
+async fn a_stalled_chain_keeps_the_batch_that_it_has_stored() {
+    let options = [
+        "--cache-size",
+        "0",
+        "--repair-delay",
+        "0s",
+        "--nodes",
+        "15",
+        "--gateways",
+        "1",
+    ];
+    let fixture =
+        Fixture::store_objects(TestCluster::start_small(PROGRAM, &options), 3 << 20).await;
+    let (cluster, volume) = (&fixture.cluster, fixture.get_longest_volume().await);
+    let expected = read_records(&fixture.get_slot_path(&volume, 0));
+    let neighbours = fixture.get_holders([1, 2]).await;
+    for node in &neighbours {
+        cluster.set_fault(node, "hang_after_first_batch", true);
+    }
+    cluster.run_dev("kill", &[&volume.slots[0].node]);
+    let log_path = cluster.directory().join("logs/gateway-0.log");
+    wait_until("the prefix is kept", async || {
+        let log = fs::read_to_string(&log_path).unwrap();
+        log.contains("kept the prefix of a failed span")
+    })
+    .await;
+    for node in &neighbours {
+        cluster.clear_fault(node, "hang_after_first_batch");
+    }
+    fixture.wait_until_down_nodes_are_replaced(1).await;
+    let delivered_bytes: u64 = fixture.count_bytes_by_helper_count().await.values().sum();
+    let restored_bytes = fixture.get_status().await.repair.restored_bytes;
+    assert!(delivered_bytes + (4 << 20) < restored_bytes);
+    let path = fixture.get_slot_path(&fixture.get_longest_volume().await, 0);
+    assert!(read_records(&path) == expected);
+}
+
+#[tokio::test]
 async fn fresh_mode_replaces_every_unit_row_and_superseded_files_are_deleted() {
     let fixture = Fixture::start_small(&["--repair-mode", "fresh", "--repair-delay", "0s"]).await;
     for _ in 0..2 {
