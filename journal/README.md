@@ -118,6 +118,7 @@ Each entry records one design decision: the problem, the options with their meas
 ## Disaster recovery
 
 - [Disaster recovery](disaster-recovery.md)
+- [Checkpoints: a shard is recovered in time for its own files](checkpoints.md)
 - [Which history may touch a slot file](cluster-histories.md)
 - [Metadata that is older than the slot files](old-metadata.md)
 - [Volumes that stay unreconciled](unreconciled-volumes.md)

@@ -40,6 +40,8 @@ pub struct GatewayConfig {
     pub spool_size: Option<u64>,
     /// How long a multipart upload may receive no part before it is aborted.
     pub upload_expiry: Duration,
+    /// The time between two passes that store checkpoints of the new manifest copies.
+    pub checkpoint_interval: Duration,
     /// The number of file bytes at which a volume is full.
     pub volume_size: u64,
     /// The most volumes that are filled at once.
@@ -74,6 +76,7 @@ impl GatewayConfig {
             write_memory: 576 << 20,
             spool_size: None,
             upload_expiry: Duration::from_hours(7 * 24),
+            checkpoint_interval: Duration::from_hours(12),
             volume_size: 1 << 40,
             max_active_volumes: 32,
             repair_delay: Duration::from_mins(15),

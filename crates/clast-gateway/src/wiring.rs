@@ -9,8 +9,8 @@ use clast_maintenance::{health, integrity, membership, release, repair};
 use clast_metadata::ClusterView;
 use clast_objects::{HolderMonitor, Objects};
 use clast_recovery::{
-    HistoryChecker, RestrictionSender, VolumeFinalizer, WaitReasons, check_volume_marks,
-    create_mark_sender, create_reconciler, create_revocation_collector,
+    CheckpointBuilder, HistoryChecker, RestrictionSender, VolumeFinalizer, WaitReasons,
+    check_volume_marks, create_mark_sender, create_reconciler, create_revocation_collector,
     create_withdrawal_collector,
 };
 use clast_runtime::certifier::Certifier;
@@ -132,6 +132,12 @@ pub(crate) fn start_gateway(
             certifier.clone(),
             wait_reasons.clone(),
         ),
+        CheckpointBuilder {
+            cluster: cluster.clone(),
+            reader: reader.clone(),
+            writer: writer.clone(),
+        }
+        .into_worker(config.checkpoint_interval),
     ];
     workers.extend(repair::create_workers(
         &cluster,

@@ -49,6 +49,7 @@ pub use client::{
     IndexError, MetadataClient, SearchBatcher, SpanLoader, Transport, encode_recovery_start,
 };
 pub use cluster::access::{KeyUpdate, SuspendedAccess};
+pub use cluster::checkpoints::CheckpointEntry;
 pub use cluster::conflicts::KeyConflict;
 pub use cluster::findings::{Finding, FindingKind, NodeFindings};
 pub use cluster::losses::AcknowledgedLoss;

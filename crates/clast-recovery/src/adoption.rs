@@ -180,7 +180,7 @@ async fn restore_keys(
                 .await?
                 .map(|state| state.manifest);
             if let Some(manifest) = manifest.filter(|manifest| !manifest.attachments.is_empty()) {
-                (rebuild.restore_manifest(OPEN_SHARD_EPOCH, manifest, None, None)).await?;
+                (rebuild.restore_manifest(OPEN_SHARD_EPOCH, manifest, None)).await?;
             }
         }
         names = metadata.list_volume_files(id, last_name).await?;

@@ -34,15 +34,23 @@ const MIN_CONCURRENT_VOLUME_COUNT: usize = 8;
 const NODES_PER_CONCURRENT_VOLUME: usize = 4;
 pub(crate) const MAX_CONCURRENT_COPY_COUNT: usize = 64;
 
-/// Inserts every manifest copy of the shards in `epochs`, and adds released ranges to `holes`. It covers
-/// the volumes that are `is_selected`, and changes nothing if `epochs` is empty.
+/// The records that a scan audits.
+pub(crate) enum ScanScope {
+    AllRecords,
+    Volumes(BTreeSet<VolumeId>),
+    /// Those whose copies cannot be taken from a checkpoint.
+    AfterCheckpoints,
+}
+
+/// Inserts every manifest copy of the shards in `epochs`, and adds released ranges to `holes`. It
+/// changes nothing if `epochs` is empty.
 ///
 /// Ends early with a description of the proof, if a copy shows that an open shard has lost changes.
 pub(crate) async fn scan_volumes(
     cluster: &ClusterHandle,
     reader: Reader,
     epochs: &BTreeMap<GroupId, u32>,
-    is_selected: &(dyn Fn(VolumeId) -> bool + Sync),
+    scope: ScanScope,
     holes: &mut HoleTable,
     report: &mut RecoveryReport,
 ) -> Result<Option<String>, MetadataError> {
@@ -55,10 +63,14 @@ pub(crate) async fn scan_volumes(
                 .extend(uploads.into_iter().map(Into::into));
         }
     }
-    let rebuild = Rebuild {
+    let mut rebuild = Rebuild {
         purpose: ScanPurpose::Recovery,
         ..Rebuild::new(cluster, reader, epochs, holes, report)
     };
+    if let ScanScope::AfterCheckpoints = scope {
+        rebuild.checkpointed_ranges = rebuild.replay_checkpoints().await?;
+    }
+    let is_selected = |id| !matches!(&scope, ScanScope::Volumes(ids) if !ids.contains(&id));
     let view = retry_request(|| cluster.refresh_view()).await?;
     let concurrency = view.topology().nodes().count() / NODES_PER_CONCURRENT_VOLUME;
     let concurrency = concurrency.max(MIN_CONCURRENT_VOLUME_COUNT);
@@ -97,6 +109,8 @@ pub(crate) struct Rebuild<'a> {
     /// The first proof that an open shard has lost changes.
     pub lost_history: OnceLock<String>,
     pub holes: Mutex<&'a mut HoleTable>,
+    /// The records whose copies have been restored from checkpoints.
+    pub checkpointed_ranges: BTreeMap<VolumeId, RangeSet>,
     /// The manifest copies that a slot has proven, but that are reported as unreadable.
     pub unreadable_copies: Mutex<Vec<ChunkRef>>,
     /// The withdrawals in the copies of closed shards, each with the content hash of its copy.
@@ -129,6 +143,7 @@ impl<'a> Rebuild<'a> {
             displaced_contents: Mutex::default(),
             lost_history: OnceLock::new(),
             holes: Mutex::new(holes),
+            checkpointed_ranges: BTreeMap::new(),
             unreadable_copies: Mutex::default(),
             copy_permits: Semaphore::new(MAX_CONCURRENT_COPY_COUNT),
             reader,
@@ -146,6 +161,8 @@ impl<'a> Rebuild<'a> {
     pub(crate) async fn scan_volume(&self, volume: &Volume) -> Result<(), MetadataError> {
         let (id, committed) = (volume.id, 0..volume.committed_length);
         let mut scanned = find_known_holes(self.cluster.profile, volume);
+        scanned.extend((self.checkpointed_ranges.get(&id).into_iter()).flat_map(RangeSet::iter));
+        scanned.extend(volume.released.iter());
         let mut evidence = ReleaseEvidence::default();
         if let Some(holes) = self.holes.lock().get(&id) {
             scanned.extend(holes.uncommitted.iter());
@@ -161,7 +178,7 @@ impl<'a> Rebuild<'a> {
             || (self.purpose == ScanPurpose::Recovery && id.get_recovery_epoch() < cluster_epoch);
         let mut slots = Vec::from_iter(volume.iter_slots().map(|(index, _)| index));
         slots.rotate_left(id.0 as usize % volume.slots.len());
-        if may_lack_releases {
+        if may_lack_releases && !scanned.covers(&committed) {
             sort_by_hole_bytes(self.cluster, volume, &mut slots).await;
         }
         for index in slots {

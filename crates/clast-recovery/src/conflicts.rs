@@ -42,8 +42,7 @@ impl Rebuild<'_> {
             let epoch = self.find_epoch(&renamed).unwrap_or(OPEN_SHARD_EPOCH);
             self.restore_withdrawal(epoch, &renamed, exclusion.as_ref())
                 .await?;
-            self.restore_manifest(epoch, renamed, None, exclusion)
-                .await?;
+            self.restore_manifest(epoch, renamed, exclusion).await?;
             tracing::warn!(
                 name.bucket,
                 name.key,

@@ -9,9 +9,10 @@
 //! | `slot_files`, `volumes` | List and audit the slot files, and commit the volume entries |
 //! | `reconcile`, `runs`, `coverage`, `matrix`, `holders` | Derive one volume's entry from its files. No I/O |
 //! | `catalog` | Finds released ranges and manifest copies, and inserts the copies |
+//! | `checkpoints` | Stores the results of that scan in a serving gateway, and restores shards from them |
 //! | `conflicts`, `withdrawals` | Keep both contents of a key that was written twice, and close the withdrawn one |
 //! | `reindexing` | Rebuilds the time indices that were unreadable, in a serving gateway |
-//! | `objects` | Checks every manifest against the volume table |
+//! | `objects` | Checks the manifests against the volume table |
 //! | `revocations` | Keeps revoked nodes out, and restores their revocations |
 //! | `restriction_delivery`, `restrictions` | Copy removals, key revocations and withdrawals to the nodes, and restore them |
 //! | `tag_secrets` | Stops a recovery whose bundle cannot verify the newest volumes |
@@ -23,6 +24,7 @@
 
 mod adoption;
 mod catalog;
+mod checkpoints;
 mod conflicts;
 mod coverage;
 mod finalization;
@@ -70,6 +72,7 @@ use clast_runtime::cluster::{
     ClusterHandle, ConnectError, activate_format, get_gateway_keys, get_peer,
 };
 use clast_runtime::damage::DamageReporter;
+use clast_runtime::names::format_names;
 use clast_runtime::peers::PeerHealth;
 use clast_runtime::worker::TaskGroup;
 use clast_stripes::read::{ReadConfig, Reader};
@@ -77,6 +80,8 @@ use clast_waveform::marks::list_undecided_marks;
 use prometheus_client::registry::Registry;
 use tokio::time::{Instant, timeout};
 
+use self::catalog::ScanScope;
+pub use self::checkpoints::CheckpointBuilder;
 pub use self::conflicts::describe_key_conflicts;
 pub use self::finalization::{FinalizationError, FinalizationRequest, VolumeFinalizer};
 pub use self::reconciler::create_reconciler;
@@ -102,11 +107,12 @@ pub enum RecoveryError {
     /// The seeds lead to no node of an existing cluster.
     #[error("no node of an existing cluster answered; check the seeds and the bundle")]
     NoCluster,
-    /// There is nothing to recover.
+    /// There is nothing to recover, unless the listed absent nodes show otherwise.
     #[error(
-        "every Raft group still has a quorum of voters, and no manifest copy shows that one is old, so there is nothing to recover"
+        "every Raft group still has a quorum of voters, and no manifest copy shows that one is old, so there is nothing to recover{}",
+        describe_absent_nodes(.0)
     )]
-    HasQuorum,
+    HasQuorum(Vec<String>),
     /// The open `cluster` group cannot record which volumes must be scanned again.
     #[error(
         "the keys in unreadable volumes could not return before format 2 is active; see `clast cluster format --help`"
@@ -158,6 +164,10 @@ pub struct RecoveryOptions {
     /// a missed release shows as undecodable data for a while; use it if the survivor is known to
     /// be current. See journal/disaster-recovery.md.
     pub skip_release_scan: bool,
+    /// Scans the records that checkpoints cover too, which also compares their copies with the open
+    /// shards. Off by default, because that takes time for every file of the archive; use it if an open
+    /// shard may be from a backup. See journal/checkpoints.md.
+    pub ignore_checkpoints: bool,
 }
 
 /// A surveyed cluster.
@@ -228,7 +238,7 @@ impl Recovery {
                 &cluster,
                 reader,
                 &epochs,
-                &|_| true,
+                ScanScope::AllRecords,
                 &mut holes,
                 &mut report,
             )
@@ -246,7 +256,9 @@ impl Recovery {
             is_unfinished: unfinished_groups.contains(&group),
         }));
         if self.lost_history.is_none() && !groups.iter().any(GroupPlan::needs_recovery) {
-            return Err(RecoveryError::HasQuorum);
+            let absent_nodes =
+                (self.cluster.as_deref()).map(|cluster| self.list_unreachable_nodes(cluster));
+            return Err(RecoveryError::HasQuorum(absent_nodes.unwrap_or_default()));
         }
         let nodes = self.survey.list_nodes().into_iter();
         let reachable_nodes = nodes.map(|node| node.name).collect();
@@ -323,24 +335,24 @@ impl Recovery {
         // An open shard that is as old as the survivor lacks only copies that the survivor lacked too.
         // What an earlier run has added to the volume table is unknown.
         let is_partial = options.skip_release_scan && restores_cluster && scan_epochs.len() == 1;
-        let changed_volumes = &report.updated_volumes | &report.added_volumes;
-        let is_selected = |id| !is_partial || changed_volumes.contains(&id);
+        let scope = if is_partial {
+            ScanScope::Volumes(&report.updated_volumes | &report.added_volumes)
+        } else if cluster_epoch.is_some() || options.ignore_checkpoints {
+            // A restored `cluster` lacks releases, which only the audits find.
+            ScanScope::AllRecords
+        } else {
+            ScanScope::AfterCheckpoints
+        };
         report_step("scanning the volumes for manifest copies and released ranges");
         let reader = create_reader(&cluster);
-        let proof = catalog::scan_volumes(
-            &cluster,
-            reader,
-            &scan_epochs,
-            &is_selected,
-            &mut holes,
-            report,
-        )
-        .await?;
+        let proof =
+            catalog::scan_volumes(&cluster, reader, &scan_epochs, scope, &mut holes, report)
+                .await?;
         if proof.is_some() {
             return Ok(proof);
         }
-        report_step("checking every object against the volume table");
-        objects::check_objects(&cluster, &mut holes, &mut restrictions, report).await?;
+        report_step("checking the objects against the volume table");
+        objects::check_objects(&cluster, &epochs, &mut holes, &mut restrictions, report).await?;
         restrictions.restore_withdrawals(&cluster).await?;
         withdrawals::propagate_withdrawals(metadata, &epochs).await?;
         let view = retry_request(|| cluster.refresh_view()).await?;
@@ -565,6 +577,12 @@ impl Recovery {
             VoterProgress::Stalled
         }
     }
+}
+
+fn describe_absent_nodes(names: &[String]) -> String {
+    format_names(names).map_or(String::new(), |names| {
+        format!(" so far. If a backup was restored, start these nodes and run the command again, because their slot files were not examined: {names}")
+    })
 }
 
 fn list_peers(survey: &ClusterSurvey) -> Vec<Peer> {

@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use clast_metadata::{
     ChunkRef, Exclusion, IndexState, KeyVersion, Manifest, ManifestInsert, MetadataError,
     OPEN_SHARD_EPOCH, Rejection, RestoreOutcome, StoredCopy,
@@ -34,6 +35,7 @@ impl Rebuild<'_> {
             .clamp(1, MAX_CONCURRENT_COPY_COUNT / 4);
         let _permits = self.copy_permits.acquire_many(permit_count as u32).await;
         let chunk = ChunkRef { address, hash };
+        self.report.lock().scanned_copy_count += 1;
         let copies = match self.reader.read_chunk(&chunk).await {
             Ok(content) => self.assembler.lock().add_chunk(&content),
             Err(_) => vec![Err(InvalidManifestCopy)],
@@ -56,7 +58,7 @@ impl Rebuild<'_> {
             if !self.has_shards() || self.lost_history.get().is_some() {
                 return Ok(());
             }
-            match self.restore_key(copy, chunk).await {
+            match self.restore_key(copy, chunk, None).await {
                 Err(error) if self.needs_gateway(&error) => {
                     (self.report.lock().unreconciled_volumes).insert(address.volume);
                     Ok(())
@@ -89,8 +91,13 @@ impl Rebuild<'_> {
         self.epochs.contains_key(&GroupId::Cluster) && *error == Rejection::Conflict.into()
     }
 
-    /// `chunk` is the segment that completed `copy`.
-    async fn restore_key(&self, copy: ManifestCopy, chunk: ChunkRef) -> Result<(), MetadataError> {
+    /// `chunk` is the segment that completed `copy`. A `directory` saves reading that of the time index.
+    pub(crate) async fn restore_key(
+        &self,
+        copy: ManifestCopy,
+        chunk: ChunkRef,
+        directory: Option<Bytes>,
+    ) -> Result<(), MetadataError> {
         let (metadata, manifest) = (&self.cluster.metadata, copy.manifest);
         // These rows are in the shards of the chunk hashes, whichever shard has the key. The copy does
         // not say which chunks are replacements, and those of earlier revisions may be lost.
@@ -120,7 +127,8 @@ impl Rebuild<'_> {
             is_shared: copy.is_shared,
         });
         let withdrawal = exclusion.to_withdrawal(&manifest.get_name());
-        self.restore_manifest(epoch, manifest, stored_copy, copy.exclusion)
+        let insert = self.build_insert(manifest, directory).await;
+        self.restore_insert(epoch, insert, stored_copy, copy.exclusion)
             .await?;
         // A recovery does this for all keys, once `cluster` has every withdrawal.
         match withdrawal.filter(|_| self.purpose == ScanPurpose::Adoption) {
@@ -144,12 +152,20 @@ impl Rebuild<'_> {
         &self,
         epoch: u32,
         manifest: Manifest,
+        exclusion: Option<Exclusion>,
+    ) -> Result<(), MetadataError> {
+        let insert = self.build_insert(manifest, None).await;
+        self.restore_insert(epoch, insert, None, exclusion).await
+    }
+
+    async fn restore_insert(
+        &self,
+        epoch: u32,
+        (insert, index): (ManifestInsert, IndexState),
         copy: Option<StoredCopy>,
         exclusion: Option<Exclusion>,
     ) -> Result<(), MetadataError> {
-        let metadata = &self.cluster.metadata;
-        let ((insert, index), mut replaced) = (self.build_insert(manifest).await, None);
-        let manifest = &insert.manifest;
+        let (metadata, manifest, mut replaced) = (&self.cluster.metadata, &insert.manifest, None);
         loop {
             let restore = || {
                 metadata.restore_manifest_with_index(
@@ -197,7 +213,7 @@ impl Rebuild<'_> {
                 self.preserve_manifest((*existing).clone(), Some(existing_exclusion))
                     .await?;
             }
-            let (existing, _) = self.build_insert(*existing).await;
+            let (existing, _) = self.build_insert(*existing, None).await;
             self.unindexed.lock().remove(&existing.manifest.mac);
             replaced = Some(existing);
         }
@@ -235,10 +251,15 @@ impl Rebuild<'_> {
         is_permitted
     }
 
-    async fn build_insert(&self, manifest: Manifest) -> (ManifestInsert, IndexState) {
-        let rows = read_directory(&self.reader, &manifest)
-            .and_then(derive_rows)
-            .await;
+    async fn build_insert(
+        &self,
+        manifest: Manifest,
+        directory: Option<Bytes>,
+    ) -> (ManifestInsert, IndexState) {
+        let rows = match directory {
+            Some(_) => derive_rows(directory).await,
+            None => (read_directory(&self.reader, &manifest).and_then(derive_rows)).await,
+        };
         let mut index = IndexState::Readable;
         if rows.is_err() {
             self.unindexed.lock().insert(manifest.mac, manifest.clone());
@@ -261,7 +282,7 @@ impl Rebuild<'_> {
         let manifests = std::mem::take(&mut *self.unindexed.lock());
         let retry_manifest = |manifest| async {
             match self.find_epoch(&manifest) {
-                Some(epoch) => match self.restore_manifest(epoch, manifest, None, None).await {
+                Some(epoch) => match self.restore_manifest(epoch, manifest, None).await {
                     Err(error) if self.needs_gateway(&error) => Ok(()),
                     result => result,
                 },

@@ -1,11 +1,13 @@
-//! Checks every manifest of every shard against the volume table, to name what is lost.
+//! Checks the manifests of the shards against the volume table, to name what is lost.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use clast_codec::Profile;
-use clast_metadata::{ChunkRef, ClusterView, Manifest, MetadataError};
+use clast_metadata::{ChunkRef, ClusterView, FileName, Manifest, MetadataError};
 use clast_planner::{ChunkAddress, VolumeId};
+use clast_raft::GroupId;
 use clast_runtime::cluster::ClusterHandle;
+use futures::future::try_join_all;
 
 use crate::restrictions::Restrictions;
 use crate::runs::get_record_range;
@@ -14,14 +16,25 @@ use crate::{RecoveryReport, retry_request};
 
 /// Reports the objects that cannot be decoded, keeps what survives of them from being marked,
 /// creates the buckets that are missing, and drops the `restrictions` that apply to an earlier write of a key.
+///
+/// It only counts the objects of a shard if neither that nor `cluster` is among the restored `epochs`.
 pub(crate) async fn check_objects(
     cluster: &ClusterHandle,
+    epochs: &BTreeMap<GroupId, u32>,
     holes: &mut HoleTable,
     restrictions: &mut Restrictions,
     report: &mut RecoveryReport,
 ) -> Result<(), MetadataError> {
     let metadata = &cluster.metadata;
-    for shard in 0..metadata.raft().get_catalog_shard_count() {
+    let (checked_shards, other_shards): (Vec<_>, Vec<_>) =
+        (0..metadata.raft().get_catalog_shard_count()).partition(|&shard| {
+            epochs.contains_key(&GroupId::Cluster) || epochs.contains_key(&GroupId::Catalog(shard))
+        });
+    let first_name = &FileName::default();
+    let count_keys = |shard| retry_request(move || metadata.count_keys(shard, first_name));
+    let key_counts = try_join_all(other_shards.into_iter().map(count_keys)).await?;
+    report.object_count += key_counts.iter().sum::<u64>();
+    for shard in checked_shards {
         let mut page: Vec<Manifest> = Vec::new();
         loop {
             page = retry_request(|| metadata.scan_manifests(shard, page.last())).await?;

@@ -51,7 +51,7 @@ async fn reindex_key(
     let rebuild = Rebuild::new(cluster, reader.clone(), &epochs, &mut holes, &mut report);
     // This inserts the rows if the index has become readable, and otherwise updates its state.
     rebuild
-        .restore_manifest(OPEN_SHARD_EPOCH, manifest, None, None)
+        .restore_manifest(OPEN_SHARD_EPOCH, manifest, None)
         .await?;
     if is_rebuildable && !rebuild.unindexed.into_inner().is_empty() {
         objects.restore_key(name).await?;

@@ -63,6 +63,12 @@ pub struct RecoveryReport {
     pub unreconciled_volumes: BTreeSet<VolumeId>,
     /// Buckets that the `cluster` group lacked. They allow no anonymous reads.
     pub added_buckets: BTreeSet<String>,
+    /// The checkpoints from which manifest copies were taken.
+    pub used_checkpoint_count: u64,
+    /// The checkpoints that were unauthentic or unreadable, so that their records were scanned.
+    pub unusable_checkpoint_count: u64,
+    /// The records of manifest copies that were read from their volumes.
+    pub scanned_copy_count: u64,
     /// The manifests that the restored shards lacked.
     pub restored_manifest_count: u64,
     /// The objects in all shards.

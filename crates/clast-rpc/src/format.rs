@@ -81,13 +81,15 @@ impl FormatVersion {
     pub const REPLICA_EXPORTS: Self = Self(26);
     /// Nodes admit the streams of recode chains, and the setting `is_node_repair_rate_fixed`.
     pub const STREAM_ADMISSION: Self = Self(27);
+    /// The `cluster` group lists checkpoints of the manifest copies.
+    pub const CHECKPOINTS: Self = Self(28);
 
     /// The oldest version in which a cluster runs. A peer that does not support it is refused, so a
     /// gateway activates it without asking. Earlier versions remain only in stored data and logs.
     pub const OLDEST_RUNNING: Self = Self::V18;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::STREAM_ADMISSION;
+    pub const LATEST: Self = Self::CHECKPOINTS;
 }
 
 impl fmt::Display for FormatVersion {

@@ -235,11 +235,12 @@ impl Schedule {
             // No client withdraws a file.
             accept_lost_withdrawals: accept_data_loss,
             skip_release_scan: random_bool(0.2),
+            ignore_checkpoints: false,
         };
         let task = process.spawn_task(async move {
             let recovery = Recovery::survey_cluster(config, |step| tracing::info!(step)).await?;
             // An earlier run was killed after its last command.
-            if let Err(RecoveryError::HasQuorum) = recovery.plan_recovery().await {
+            if let Err(RecoveryError::HasQuorum(_)) = recovery.plan_recovery().await {
                 return Ok(None);
             }
             let report = recovery.run(options, |step| tracing::info!(step)).await?;

@@ -4,6 +4,7 @@ mod accounting;
 mod availability;
 mod backfill;
 mod catalog;
+mod checkpoints;
 mod cluster;
 mod corrections;
 mod digest_claims;

@@ -2,6 +2,7 @@
 
 pub(crate) mod access;
 pub(crate) mod changes;
+pub(crate) mod checkpoints;
 pub(crate) mod conflicts;
 pub(crate) mod disks;
 pub(crate) mod findings;
@@ -40,6 +41,7 @@ use access::{
     SuspendAccess, UpdateAccessKeys,
 };
 use changes::ListChanges;
+use checkpoints::{DeleteCheckpoint, ListCheckpoints, RecordCheckpoint};
 use clast_raft::{Candidate, MachineError, ReadView};
 use conflicts::RecordKeyConflict;
 use disks::{ListOwnDisks, ListOwnDrainingDisks, UpdateDisks};
@@ -102,6 +104,8 @@ crate::request::define_machine! {
         MarkVolumeUnreconciled,
         FinalizeVolume,
         ReconcileVolume,
+        RecordCheckpoint,
+        DeleteCheckpoint,
         FinishRecovery,
         SetTemplateMatrix,
         CreateVolume,
@@ -144,6 +148,7 @@ crate::request::define_machine! {
     ClusterQuery {
         GetRecoveryEpoch,
         ListUnreconciledChanges,
+        ListCheckpoints,
         DescribeCaller,
         HasRegistered,
         GetNode,

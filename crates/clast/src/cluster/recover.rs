@@ -39,6 +39,9 @@ pub struct RecoverArguments {
     /// If only the `cluster` group is lost, do not read 1/48 of all data to find space that was released after the survivor's state. The volumes that differ from that state are still read. Has no effect once a catalog shard has been recovered
     #[arg(long, requires = "apply")]
     skip_release_scan: bool,
+    /// Read the manifest copies of all shards from the volumes, even where a checkpoint has them. This also compares them with the shards that have a quorum
+    #[arg(long, requires = "apply")]
+    ignore_checkpoints: bool,
     /// Credential bundle of any gateway, running or not; overrides --cluster
     #[arg(long, env = "CLAST_BUNDLE", value_name = "FILE", requires = "seeds")]
     bundle: Option<PathBuf>,
@@ -67,6 +70,7 @@ impl RecoverArguments {
             accept_data_loss: self.accept_data_loss,
             accept_lost_withdrawals: self.accept_lost_withdrawals,
             skip_release_scan: self.skip_release_scan,
+            ignore_checkpoints: self.ignore_checkpoints,
         };
         let report = recovery
             .run(options, report_step)
@@ -195,6 +199,9 @@ impl Report for RecoveryReport {
             ("Volumes corrected", self.updated_volumes.len() as u64),
             ("Volumes added", self.added_volumes.len() as u64),
             ("Buckets added", self.added_buckets.len() as u64),
+            ("Checkpoints used", self.used_checkpoint_count),
+            ("Checkpoints unusable", self.unusable_checkpoint_count),
+            ("Copies scanned", self.scanned_copy_count),
             ("Manifests restored", self.restored_manifest_count),
             ("Objects checked", self.object_count),
         ] {

@@ -130,6 +130,9 @@ pub struct GatewayArguments {
     /// Time without a new part after which a multipart upload is aborted
     #[arg(long, env = "CLAST_UPLOAD_EXPIRY", value_name = "DURATION", default_value = "7d", value_parser = parse_timeout)]
     upload_expiry: Duration,
+    /// Time between two checkpoints, after which the recovery of a catalog shard must scan the volumes
+    #[arg(long, env = "CLAST_CHECKPOINT_INTERVAL", value_name = "DURATION", default_value = "12h", value_parser = parse_timeout)]
+    checkpoint_interval: Duration,
     /// File bytes per volume
     #[arg(long, env = "CLAST_VOLUME_SIZE", value_name = "SIZE", default_value = "1TiB", value_parser = parse_capacity)]
     volume_size: ByteSize,
@@ -178,6 +181,7 @@ impl GatewayArguments {
             write_memory: self.write_memory.0 as usize,
             spool_size: self.spool_size.map(|size| size.0),
             upload_expiry: self.upload_expiry.into(),
+            checkpoint_interval: self.checkpoint_interval.into(),
             volume_size: self.volume_size.0,
             max_active_volumes: self.max_active_volumes.get(),
             repair_delay: self.repair_delay.into(),
