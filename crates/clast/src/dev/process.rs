@@ -87,11 +87,13 @@ impl ProcessHandle {
     pub fn open(pid: i32, config_path: &Path) -> Option<Self> {
         let handle = Self(pidfd_open(Pid::from_raw(pid)?, PidfdFlags::empty()).ok()?);
         let deadline = Instant::now() + EXEC_TIMEOUT;
-        // The command line is empty for a moment while a gateway restarts itself with `exec`.
+        // The command line is empty for a moment while a gateway restarts itself with `exec`. Just after
+        // a spawn it can still be ours, because `exec` resumes the parent before it replaces the memory.
+        let own_command_line = std::fs::read("/proc/self/cmdline").ok()?;
         let command_line = loop {
             let bytes = std::fs::read(format!("/proc/{pid}/cmdline")).ok()?;
             let now = Instant::now();
-            if !bytes.is_empty()
+            if !(bytes.is_empty() || bytes == own_command_line)
                 || now > deadline
                 || handle.wait_for_exit(now + EXEC_POLL_INTERVAL).ok()?
             {
