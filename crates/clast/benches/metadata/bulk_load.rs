@@ -3,12 +3,11 @@
 //! A log entry lists file indices. Each replica generates their manifests and passes them to the
 //! real catalog machine as ordinary commands.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use clast_metadata::{
     Exclusion, FileName, KeyVersion, ManifestInsert, MetadataClient, MetadataError, Rejection,
-    StoredCopy,
+    StoredCopy, Transport,
 };
 use clast_raft::{GroupId, MachineError, ReadView, StateMachine, Transaction};
 use clast_rpc::encoding::{decode, encode};
@@ -18,12 +17,12 @@ use futures::{StreamExt, stream};
 use serde::Serialize;
 use serde::de::IgnoredAny;
 
-use crate::catalog::{BUCKET, build_insert, format_key};
+use crate::catalog::{BUCKET, Content, format_key};
 use crate::hosts::retry_request;
 
 /// No MessagePack value, and so no real command, starts with this byte.
 const BATCH_MARKER: u8 = 0xC1;
-const FILES_PER_ENTRY: u64 = 64;
+const FILES_PER_ENTRY: usize = 64;
 const CONCURRENCY: usize = 8;
 
 #[derive(Serialize)]
@@ -62,13 +61,14 @@ impl StateMachine for BatchingMachine {
         let [BATCH_MARKER, batch @ ..] = command else {
             return self.0.apply(command, transaction);
         };
-        for index in decode::<Vec<u64>>(batch).expect("a batch is a list of indices") {
-            let insert = Box::new(build_insert(BUCKET, index));
+        let (content, indices) = decode::<(Content, Vec<u64>)>(batch).expect("a valid batch");
+        for index in indices {
+            let insert = Box::new(content.build_insert(index));
             let publication = CatalogCommand::PublishKey {
                 name: insert.manifest.get_name(),
                 copy: StoredCopy {
                     version: KeyVersion::new(&insert.manifest, &Exclusion::default()),
-                    chunks: insert.owned_chunks[..1].into(),
+                    chunks: insert.owned_chunks.iter().take(1).copied().collect(),
                     is_shared: false,
                 },
             };
@@ -97,7 +97,11 @@ impl StateMachine for BatchingMachine {
     }
 }
 
-async fn load_range(client: MetadataClient, indices: Range<u64>) -> Result<(), MetadataError> {
+async fn load_batch(
+    client: MetadataClient<impl Transport>,
+    indices: Vec<u64>,
+    content: Content,
+) -> Result<(), MetadataError> {
     let mut batches = vec![Vec::new(); client.raft().get_catalog_shard_count() as usize];
     for index in indices {
         batches[client.compute_shard(BUCKET, &format_key(index)) as usize].push(index);
@@ -106,7 +110,7 @@ async fn load_range(client: MetadataClient, indices: Range<u64>) -> Result<(), M
     let mut proposals = Vec::new();
     for (shard, batch) in (0..).zip(&batches) {
         proposals.push(retry_request(move || async move {
-            let command = [vec![BATCH_MARKER], encode(batch)].concat();
+            let command = [vec![BATCH_MARKER], encode(&(content, batch))].concat();
             Ok(raft
                 .propose(GroupId::Catalog(shard), command.into())
                 .await?)
@@ -115,15 +119,14 @@ async fn load_range(client: MetadataClient, indices: Range<u64>) -> Result<(), M
     try_join_all(proposals).await.map(drop)
 }
 
-pub async fn load_manifests(client: &MetadataClient, indices: Range<u64>) -> anyhow::Result<()> {
-    let length = FILES_PER_ENTRY * u64::from(client.raft().get_catalog_shard_count());
-    let mut tasks = stream::iter(indices.clone().step_by(length as usize))
-        .map(|start| {
-            tokio::spawn(load_range(
-                client.clone(),
-                start..indices.end.min(start + length),
-            ))
-        })
+pub async fn load_manifests(
+    client: &MetadataClient<impl Transport + Clone>,
+    indices: impl Iterator<Item = u64>,
+    content: Content,
+) -> anyhow::Result<()> {
+    let length = FILES_PER_ENTRY * client.raft().get_catalog_shard_count() as usize;
+    let mut tasks = (stream::iter(indices).chunks(length))
+        .map(|indices| tokio::spawn(load_batch(client.clone(), indices, content)))
         .buffer_unordered(CONCURRENCY);
     while let Some(result) = tasks.next().await {
         result??;

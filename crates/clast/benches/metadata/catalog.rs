@@ -15,6 +15,7 @@ use clast_metadata::{
 use clast_planner::{ChunkAddress, Timestamp, VolumeId, WriteEpoch};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng, random_range};
+use serde::{Deserialize, Serialize};
 
 use crate::PROFILE;
 use crate::measurement::measure_latency;
@@ -128,6 +129,38 @@ pub fn build_insert(bucket: &str, index: u64) -> ManifestInsert {
         },
         owned_chunks: chunks,
         secondary_rows,
+    }
+}
+
+/// What the manifests of the files have.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Content {
+    Chunks,
+    /// No chunks and constant hashes, so that more files fit on a disk. Time queries read only their rows.
+    Empty,
+}
+
+impl Content {
+    pub fn build_insert(self, index: u64) -> ManifestInsert {
+        let insert = build_insert(BUCKET, index);
+        match self {
+            Self::Chunks => insert,
+            Self::Empty => ManifestInsert {
+                manifest: Manifest {
+                    size: 0,
+                    content_hash: Hash::default(),
+                    crc64: 0,
+                    etag: String::new(),
+                    part_sizes: Vec::new(),
+                    stripes: StripeList::default(),
+                    attachments: Vec::new(),
+                    mac: Default::default(),
+                    ..insert.manifest
+                },
+                owned_chunks: Arc::default(),
+                ..insert
+            },
+        }
     }
 }
 

@@ -8,6 +8,7 @@ mod bulk_load;
 mod catalog;
 mod gateway;
 mod hosts;
+mod local_shards;
 mod measurement;
 #[expect(
     dead_code,
@@ -29,6 +30,7 @@ use clast_raft::GroupId;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::runtime::Builder;
 
+use crate::catalog::Content;
 use crate::hosts::Cluster;
 use crate::measurement::{print_result, read_anonymous_memory};
 
@@ -55,9 +57,13 @@ struct Options {
     /// Directory for the temporary stores. With several, the nodes take them in turn
     #[arg(long = "directory", value_name = "DIR", default_values_os_t = [std::env::temp_dir()])]
     directories: Vec<PathBuf>,
-    /// Measure only availability queries and wide searches, at the full size
-    #[arg(long)]
-    time_queries: bool,
+    /// Measure only availability queries and wide searches, on one copy of the shards in this directory.
+    /// A run with the same options continues with what an earlier one has left there
+    #[arg(long, value_name = "DIR")]
+    time_queries: Option<PathBuf>,
+    /// Round-trip time between sites for those queries, in milliseconds
+    #[arg(long, default_value_t = 30)]
+    round_trip_ms: u64,
     /// Number of consecutive files that one further station has for those queries. The default is ten years
     #[arg(long, default_value_t = 315_576, value_parser = clap::value_parser!(u64).range(2..))]
     long_station_files: u64,
@@ -79,7 +85,7 @@ async fn measure_cluster(options: &Options) -> anyhow::Result<()> {
         let start = Instant::now();
         tokio::try_join!(
             volumes::load_volumes(&cluster, new_volume_count),
-            bulk_load::load_manifests(&cluster.client, new_files)
+            bulk_load::load_manifests(&cluster.client, new_files, Content::Chunks)
         )?;
         print_result("Loading", format!("{:.1?}", start.elapsed()));
         print_result("Memory of all nodes", read_anonymous_memory()?);
@@ -116,11 +122,11 @@ fn main() -> anyhow::Result<()> {
         .on_thread_park(memory::trim_thread_heap)
         .build()?;
     runtime.spawn(memory::trim_periodically());
-    match &options.gateway {
-        Some(options) => runtime.block_on(gateway::measure_gateway(options)),
-        None if options.time_queries => {
-            runtime.block_on(time_queries::measure_time_queries(&options))
+    match (&options.gateway, &options.time_queries) {
+        (Some(options), _) => runtime.block_on(gateway::measure_gateway(options)),
+        (None, Some(directory)) => {
+            runtime.block_on(time_queries::measure_time_queries(&options, directory))
         }
-        None => runtime.block_on(measure_cluster(&options)),
+        (None, None) => runtime.block_on(measure_cluster(&options)),
     }
 }

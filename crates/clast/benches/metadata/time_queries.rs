@@ -4,7 +4,8 @@
 //! with a probability that gives each channel one gap a day.
 
 use std::ops::RangeInclusive;
-use std::time::Instant;
+use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use bytesize::ByteSize;
@@ -16,19 +17,25 @@ use clast_planner::Timestamp;
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use rand::random_range;
+use walkdir::WalkDir;
 
 use crate::Options;
 use crate::bulk_load::load_manifests;
 use crate::catalog::{
-    BUCKET, CHANNELS, FILE_DURATION_NS, LONG_STATION_FIRST_INDEX, SAMPLE_RATE, STATION_COUNT,
-    follows_gap, format_station, get_start_time,
+    BUCKET, CHANNELS, Content, FILE_DURATION_NS, LONG_STATION_FIRST_INDEX, SAMPLE_RATE,
+    STATION_COUNT, follows_gap, format_station, get_start_time,
 };
-use crate::hosts::{Cluster, retry_request};
+use crate::local_shards::LocalShards;
 use crate::measurement::{describe_latencies, print_result, read_cpu_time};
 
 const MINUTE_NS: i64 = 60_000_000_000;
 const ALL_TIMES: RangeInclusive<i64> = i64::MIN..=i64::MAX;
 const REPETITION_COUNT: u32 = 7;
+/// Has the number of stations whose files are loaded.
+const PROGRESS_FILE: &str = "loaded-stations";
+const STATIONS_PER_STEP: u64 = 100;
+
+type Client = MetadataClient<LocalShards>;
 
 /// Prints the latency of `operation`, and the CPU time of all nodes and the client for one run.
 async fn measure_query(
@@ -72,7 +79,7 @@ fn build_selector(station: &str, interval: RangeInclusive<i64>) -> RowSelector {
     }
 }
 
-async fn measure_searches(client: &MetadataClient, period_count: u64) -> anyhow::Result<()> {
+async fn measure_searches(client: &Client, period_count: u64) -> anyhow::Result<()> {
     let stations = Vec::from_iter((0..STATION_COUNT).map(format_station));
     for (name, patterns, station_count) in [
         (
@@ -106,7 +113,7 @@ async fn measure_searches(client: &MetadataClient, period_count: u64) -> anyhow:
 }
 
 async fn find_availability(
-    client: &MetadataClient,
+    client: &Client,
     selector: &RowSelector,
     is_extent: bool,
 ) -> anyhow::Result<Vec<ChannelRows>> {
@@ -135,7 +142,7 @@ fn count_spans(indices: impl Iterator<Item = u64>) -> usize {
 }
 
 async fn measure_availability(
-    client: &MetadataClient,
+    client: &Client,
     period_count: u64,
     long_file_count: u64,
 ) -> anyhow::Result<()> {
@@ -198,50 +205,75 @@ async fn measure_availability(
     Ok(())
 }
 
-async fn build_indices(cluster: &Cluster, shard_count: u32) -> anyhow::Result<()> {
-    retry_request(|| cluster.client.ensure_index_generation()).await?;
+async fn build_indices(client: &Client, shard_count: u32) -> anyhow::Result<()> {
+    client.ensure_index_generation().await?;
     let tasks = (0..shard_count).map(|shard| {
-        let client = cluster.client.clone();
+        let client = client.clone();
         tokio::spawn(async move {
             let load_spans = |row| -> BoxFuture<'_, _> { load_spans(row) };
             let update_shard = || client.update_availability(shard, 0, &load_spans);
-            while retry_request(update_shard).await?.cursor != IndexCursor::End {}
+            while update_shard().await?.cursor != IndexCursor::End {}
             anyhow::Ok(())
         })
     });
     try_join_all(tasks).await?.into_iter().collect()
 }
 
-pub async fn measure_time_queries(options: &Options) -> anyhow::Result<()> {
-    let cluster = Cluster::start(options).await?;
-    let (client, period_count) = (&cluster.client, options.files / STATION_COUNT);
+/// Loads the files of the stations that an earlier run in `directory` has not.
+async fn load_stations(client: &Client, options: &Options, directory: &Path) -> anyhow::Result<()> {
+    let path = directory.join(PROGRESS_FILE);
+    let loaded_count = match path.exists() {
+        true => std::fs::read_to_string(&path)?.parse()?,
+        false => 0,
+    };
+    if loaded_count == 0 {
+        let indices = (LONG_STATION_FIRST_INDEX..).take(options.long_station_files as usize);
+        load_manifests(client, indices, Content::Empty).await?;
+    }
+    for first in (loaded_count..STATION_COUNT).step_by(STATIONS_PER_STEP as usize) {
+        let stations = first..STATION_COUNT.min(first + STATIONS_PER_STEP);
+        let indices = stations.clone().flat_map(|station| {
+            (0..options.files / STATION_COUNT).map(move |period| period * STATION_COUNT + station)
+        });
+        load_manifests(client, indices, Content::Empty).await?;
+        std::fs::write(&path, stations.end.to_string())?;
+    }
+    Ok(())
+}
+
+/// Prints the duration and the CPU time of `step`, and then the size of the tables in `directory`.
+async fn measure_step(
+    name: &str,
+    directory: &Path,
+    step: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let (start, initial_cpu_time) = (Instant::now(), read_cpu_time()?);
+    step.await?;
+    let (duration, cpu_time) = (start.elapsed(), read_cpu_time()? - initial_cpu_time);
+    let sizes = (WalkDir::new(directory).into_iter().flatten())
+        .filter(|entry| entry.path().iter().any(|name| name == "keyspaces"))
+        .filter_map(|entry| Some(entry.metadata().ok()?.len()));
+    let size = ByteSize(sizes.sum());
+    print_result(
+        name,
+        format!("{duration:.1?}; CPU {cpu_time:.1?}; tables {size}"),
+    );
+    Ok(())
+}
+
+pub async fn measure_time_queries(options: &Options, directory: &Path) -> anyhow::Result<()> {
+    let mut shards = LocalShards::open(directory, options.shards)?;
+    let (client, period_count) = (&Client::new(shards.clone()), options.files / STATION_COUNT);
     let long_file_count = options.long_station_files;
     let file_count = period_count * STATION_COUNT;
     println!("{file_count} files of {STATION_COUNT} stations, and {long_file_count} of one more");
-    load_manifests(client, 0..file_count).await?;
-    load_manifests(
-        client,
-        LONG_STATION_FIRST_INDEX..LONG_STATION_FIRST_INDEX + long_file_count,
-    )
-    .await?;
-    let print_table_size = || {
-        let size = cluster.measure_table_size("catalog") / u64::from(options.voters);
-        print_result("Tables of all shards", ByteSize(size));
-    };
-    print_table_size();
-    measure_searches(client, period_count).await?;
+    let loading = load_stations(client, options, directory);
+    measure_step("Loading", directory, loading).await?;
+    let migration = build_indices(client, options.shards);
+    measure_step("Migration", directory, migration).await?;
 
-    println!("With the derived indices");
-    let (start, initial_cpu_time) = (Instant::now(), read_cpu_time()?);
-    build_indices(&cluster, options.shards).await?;
-    let cpu_time = read_cpu_time()? - initial_cpu_time;
-    print_result(
-        "Migration",
-        format!("{:.1?}; CPU {cpu_time:.1?}", start.elapsed()),
-    );
-    print_table_size();
+    shards.round_trip_time = Duration::from_millis(options.round_trip_ms);
+    let client = &Client::new(shards);
     measure_searches(client, period_count).await?;
-    measure_availability(client, period_count, long_file_count).await?;
-    cluster.shut_down().await;
-    Ok(())
+    measure_availability(client, period_count, long_file_count).await
 }
