@@ -75,6 +75,8 @@ ROWS = {
     "p99_increase_ms": ("Increase of p99 during scrub and repair, ms", ".0f"),
     "fraction_of_peak": ("Successful reads, relative to the peak", ".0%"),
     "holder_count": ("Disks that hold the files", "d"),
+    "lookup_increase_ms": ("Added by an uncached manifest, p50, ms", ".1f"),
+    "min_delivery_ms": ("Least time for the seeks and bytes of all stations, ms", ".0f"),
     "scan_seconds": ("Duration of the scan, s", ".0f"),
     "needless_repair_mb": ("Repaired without a failure, MB", ".0f"),
 }

@@ -196,6 +196,13 @@ def run_time_queries(run: Run) -> None:
     time_queries.run_scenario(run)
 
 
+def run_cold_queries(run: Run) -> None:
+    """The first extent, lookups and minute of --stations files; needs numpy and pymseed."""
+    from testbed import cold_queries
+
+    cold_queries.run_scenario(run)
+
+
 def run_command(run: Run) -> None:
     """Run the command after `--` against an empty cluster, and report its total costs."""
     with run.start_cluster(has_dataset=False) as testbed, apply_conditions(testbed):
@@ -223,6 +230,7 @@ SCENARIOS = {
     "overload-links": Scenario(run_overload, seconds=60, site_mbit=500),
     "ingest": Scenario(run_ingest),
     "fdsn": Scenario(run_time_queries, seconds=10),
+    "fdsn-cold": Scenario(run_cold_queries),
     "quake": Scenario(run_quake, seconds=15, node_count=180),
     "disk-cache": Scenario(run_disk_cache, seconds=15),
     "exec": Scenario(run_command),

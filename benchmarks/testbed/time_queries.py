@@ -72,10 +72,15 @@ def measure_queries(run: Run, testbed: Testbed, loads: dict[str, Load]) -> None:
         run.check_target(f"no failed query in {name}", figures["read_failure_count"] == 0)
 
 
-def run_scenario(run: Run) -> None:
+def create_dataset(run: Run) -> Dataset:
     dataset = Dataset(run.station_count, run.sample_rate, int(run.data_gibibytes * 2**30))
     if dataset.seconds <= WINDOW_SECONDS:
         raise SystemExit(f"error: each file has only {dataset.seconds} s; raise --data-gibibytes")
+    return dataset
+
+
+def run_scenario(run: Run) -> None:
+    dataset = create_dataset(run)
     stations = range(dataset.station_count)
     max_event_count = max(1, MAX_ANSWER_BYTES * dataset.seconds // (dataset.size * WINDOW_SECONDS))
 
