@@ -46,7 +46,8 @@ pub use catalog::volume_files::FileName;
 use clast_codec::Profile;
 use clast_raft::Machines;
 pub use client::{
-    IndexError, MetadataClient, SearchBatcher, SpanLoader, Transport, encode_recovery_start,
+    IndexError, MetadataClient, SearchBatcher, SpanLoader, Transport, TreeReport,
+    encode_recovery_start,
 };
 pub use cluster::access::{KeyUpdate, SuspendedAccess};
 pub use cluster::checkpoints::CheckpointEntry;

@@ -1,8 +1,9 @@
 //! Objects: gives stored content a name in the catalog, and finds it again.
 //!
 //! Keys are write-once, so a cached manifest always has the right content. If a later revision has
-//! replaced its chunks, the read path finds the replacements. The absence of a key and listings can
-//! change, so they are always linearizable reads (P3).
+//! replaced its chunks, the read path finds the replacements. For the same reason, a follower in the
+//! gateway's site may supply a manifest. The absence of a key and listings can change, so they are always
+//! linearizable reads (P3).
 
 mod backfill;
 mod cache;
@@ -198,7 +199,11 @@ impl Objects {
         bucket: &str,
         key: &str,
     ) -> Result<Option<Arc<Manifest>>, ObjectError> {
-        if let Some(manifest) = self.manifests.get(bucket, key) {
+        let possibly_stale = match self.manifests.get(bucket, key) {
+            Some(manifest) => Some(manifest),
+            None => Box::pin(self.load_follower_manifest(bucket, key)).await,
+        };
+        if let Some(manifest) = possibly_stale {
             let view = self.cluster.get_view();
             if (manifest.iter_chunks()).any(|chunk| is_released(&view, &chunk)) {
                 return Ok(Some(self.refresh_manifest(&manifest).await));
@@ -213,6 +218,15 @@ impl Objects {
         let manifest = faults::cache_absence(key, manifest);
         let accept_manifest = |manifest| self.accept_manifest(bucket, key, manifest);
         manifest.map(accept_manifest).transpose()
+    }
+
+    /// Returns and caches the manifest of `key`, if a follower in this gateway's site has an authentic one.
+    async fn load_follower_manifest(&self, bucket: &str, key: &str) -> Option<Arc<Manifest>> {
+        let mac_key = &self.cluster.keys.manifest_mac;
+        let is_authentic =
+            |manifest: &_| mac::verify_manifest(mac_key, bucket, key, manifest).is_ok();
+        let lookup = (self.cluster.metadata).find_follower_manifest(bucket, key, is_authentic);
+        Some(self.manifests.insert(lookup.await?))
     }
 
     /// Fails unless a key that the catalog lacks is known to be absent.

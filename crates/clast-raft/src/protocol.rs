@@ -378,7 +378,7 @@ pub(crate) struct RestoreGroup {
     pub command: Bytes,
 }
 
-/// A client request for a group's leader. The command or query is the payload.
+/// A client request, usually for a group's leader. The command or query is the payload.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Execute {
     pub group: GroupId,
@@ -402,6 +402,10 @@ pub(crate) enum Operation {
     RecordGroup(GroupRecord),
     #[serde(rename = "GetRoster")]
     GetCandidateTable,
+    /// Any voter of `history` may answer from the state that it has applied.
+    QueryFollower {
+        history: BootstrapId,
+    },
 }
 
 macro_rules! define_methods {

@@ -83,13 +83,17 @@ impl FormatVersion {
     pub const STREAM_ADMISSION: Self = Self(27);
     /// The `cluster` group lists checkpoints of the manifest copies.
     pub const CHECKPOINTS: Self = Self(28);
+    /// A follower answers queries that tolerate a stale state.
+    pub const FOLLOWER_READS: Self = Self(29);
+    /// The setting `tree_build_rate`, and the count of the files that a build of the trees has indexed.
+    pub const TREE_BUILD_PROGRESS: Self = Self(29);
 
     /// The oldest version in which a cluster runs. A peer that does not support it is refused, so a
     /// gateway activates it without asking. Earlier versions remain only in stored data and logs.
     pub const OLDEST_RUNNING: Self = Self::V18;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::CHECKPOINTS;
+    pub const LATEST: Self = Self::FOLLOWER_READS;
 }
 
 impl fmt::Display for FormatVersion {

@@ -14,7 +14,7 @@ use futures::{FutureExt, TryStreamExt};
 
 use crate::search::{ChannelMatch, Source};
 use crate::sections::ChannelSource;
-use crate::{Search, WaveformError, Waveforms};
+use crate::{ROW_UNIT, Search, WaveformError, Waveforms};
 
 /// The estimated memory of a span, with its row and text in the answer.
 pub(crate) const SPAN_BYTES: usize = 384;
@@ -43,7 +43,17 @@ impl Waveforms {
             if let Some(rows) = self.query_trees(search, options).boxed().await? {
                 return Ok(rows);
             }
-            self.find_availability_by_file(search, options).await
+            match self.find_availability_by_file(search, options).await {
+                Err(WaveformError::TooLarge {
+                    limit,
+                    unit: ROW_UNIT,
+                }) => Err(WaveformError::TooLarge {
+                    limit,
+                    unit: "combinations of request line, channel and file within 36 hours of its \
+                           windows, which is the limit until the availability trees can answer it",
+                }),
+                result => result,
+            }
         };
         (search.permit.run_with_memory(search.is_narrow(), find_rows)).await
     }
@@ -88,18 +98,19 @@ impl Waveforms {
         .await
     }
 
-    /// Also finds the channels that have a whole window between two files, and their margins.
+    /// Also finds the channels that have a whole window between two files, and their margins. Any channel
+    /// can be that slow, whatever its band code, so a smaller search could give a wrong answer.
     async fn find_channels_with_margins(
         &self,
         search: &Search,
         options: &AvailabilityOptions,
     ) -> Result<(BTreeMap<Channel, ChannelMatch>, Margins), WaveformError> {
         let mut windows = search.selectors.iter().map(|selector| selector.window);
-        let slow_margin = match windows.any(|window| window.get_duration() < MAX_MARGIN_SECONDS) {
+        let margin = match windows.any(|window| window.get_duration() < MAX_MARGIN_SECONDS) {
             true => MAX_MARGIN_SECONDS,
             false => INITIAL_MARGIN,
         };
-        let channels = self.find_near_channels(search, slow_margin).await?;
+        let channels = self.find_channels(search, margin).await?;
         let margins = channels.iter().filter_map(|(channel, found)| {
             let margin = compute_gap_margin(found, options);
             (margin > INITIAL_MARGIN).then(|| (channel.clone(), margin))
@@ -113,7 +124,7 @@ impl Waveforms {
         &self,
         search: &Search,
     ) -> Result<BTreeMap<Channel, ChannelMatch>, WaveformError> {
-        let mut channels = self.find_near_channels(search, MAX_MARGIN_SECONDS).await?;
+        let mut channels = self.find_near_channels(search).await?;
         for found in channels.values_mut() {
             let mut sources = std::mem::take(&mut found.sources);
             sources.retain(|source| {
@@ -124,12 +135,12 @@ impl Waveforms {
         Ok(channels)
     }
 
-    /// Finds the files within [`INITIAL_MARGIN`] of the windows, or up to `slow_margin` in a slow band.
+    /// Finds the files within [`INITIAL_MARGIN`] of the windows, or up to [`MAX_MARGIN_SECONDS`] in a slow band.
     async fn find_near_channels(
         &self,
         search: &Search,
-        mut slow_margin: f64,
     ) -> Result<BTreeMap<Channel, ChannelMatch>, WaveformError> {
+        let mut slow_margin = MAX_MARGIN_SECONDS;
         loop {
             match (self.find_channels_by_band(search, INITIAL_MARGIN, slow_margin)).await {
                 // Rows outside the windows must not make a query exceed its limits.

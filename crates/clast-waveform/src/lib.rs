@@ -70,6 +70,9 @@ pub use self::report::{
 };
 pub use self::search::{Search, Selector};
 
+/// What the limit of a catalog search counts.
+const ROW_UNIT: &str = "combinations of request line, channel and file";
+
 /// Answers time queries, and holds the limits and caches that they share.
 pub struct Waveforms {
     cluster: Arc<ClusterHandle>,
@@ -191,7 +194,7 @@ impl From<MetadataError> for WaveformError {
         match error {
             MetadataError::Rejected(Rejection::TooManyRows { max_row_count }) => Self::TooLarge {
                 limit: max_row_count as u64,
-                unit: "combinations of request line, channel and file",
+                unit: ROW_UNIT,
             },
             error => Self::Unavailable(error.into()),
         }

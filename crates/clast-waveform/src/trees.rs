@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::{
-    AvailabilityRequest, FileName, IndexCursor, IndexError, MetadataError, ObjectRow, RowSelector,
-    RowSpans,
+    AvailabilityRequest, FileName, IndexCursor, IndexError, IndexProgress, MetadataError,
+    ObjectRow, RowSelector, RowSpans,
 };
 use clast_mseed::{AvailabilityOptions, Channel, TimeSpan};
 use clast_planner::rendezvous;
@@ -118,6 +118,8 @@ impl Waveforms {
 
     /// Returns whether the trees are complete, which the caller knows if they `were_complete` until now.
     async fn check_generation(&self, were_complete: bool) -> Result<bool, MetadataError> {
+        #[cfg(feature = "fault-injection")]
+        clast_objects::faults::wait_while_set("pause_tree_build").await;
         let metadata = &self.cluster.metadata;
         if metadata.ensure_index_generation().await? {
             tracing::info!("started to build the availability trees");
@@ -149,6 +151,19 @@ impl Waveforms {
         }
     }
 
+    /// Waits until a step of a build that began at `start_time` is within the current rate limit.
+    async fn wait_for_build_rate(&self, start_time: Instant) {
+        loop {
+            let rate = self.cluster.get_view().settings().get_tree_build_rate();
+            let duration =
+                Duration::from_secs_f64(IndexProgress::ROWS_PER_STEP as f64 / rate as f64);
+            match duration.checked_sub(start_time.elapsed()) {
+                Some(delay) if !delay.is_zero() => sleep(delay.min(QUEUE_INTERVAL)).await,
+                _ => return,
+            }
+        }
+    }
+
     async fn update_shard_periodically(&self, shard: u32) {
         let (mut first_sequence, mut retry_time) = (0, Instant::now());
         loop {
@@ -159,11 +174,13 @@ impl Waveforms {
                 && let Ok(permit) = self.admit_query(INTERNAL_ACCESS_KEY)
             {
                 let load_spans = |row| self.load_row_spans(row, &permit).boxed();
-                let metadata = &self.cluster.metadata;
+                let (metadata, start_time) = (&self.cluster.metadata, Instant::now());
                 match (metadata.update_availability(shard, first_sequence, &load_spans)).await {
                     Ok(progress) => {
                         first_sequence = progress.next_sequence;
                         if progress.cursor != IndexCursor::End {
+                            drop(permit);
+                            self.wait_for_build_rate(start_time).await;
                             continue;
                         }
                     }

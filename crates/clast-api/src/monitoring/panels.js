@@ -93,6 +93,12 @@ function describeBackfill(backfill) {
   );
 }
 
+function describeTrees(trees) {
+  if (!trees) return "unknown";
+  if (trees.unfinished_shard_count === 0) return "complete";
+  return `${formatCount(trees.indexed_file_count)} of at most ${formatCount(trees.stored_file_count)} files indexed`;
+}
+
 function renderIntegrity(status) {
   const quarantinedNames = status.nodes.filter((node) => node.is_quarantined).map((node) => node.name);
   setEntries("integrity", [
@@ -100,6 +106,7 @@ function renderIntegrity(status) {
     ["Left in running passes", formatBytes(status.scrub.remaining_bytes)],
     ["Volumes overdue for scrub", formatCount(status.scrub.overdue_volume_count)],
     ["Manifest backfill", describeBackfill(status.backfill)],
+    ["Availability trees", describeTrees(status.availability_trees)],
     ["Volumes with damage", formatCount(status.damaged_volume_count)],
     ["Unreadable volumes", formatCount(status.durability.unreadable_volume_count)],
     ["Of those, acknowledged", formatCount(status.durability.acknowledged_volume_count)],

@@ -102,9 +102,10 @@ impl StatusReporter {
             (refreshed, disks::list_faulty_disks(cluster).await)
         };
         let backfill = tokio::time::timeout(REFRESH_TIMEOUT, self.objects.describe_backfill());
+        let trees = tokio::time::timeout(REFRESH_TIMEOUT, cluster.metadata.describe_trees());
         let removals = tokio::time::timeout(REFRESH_TIMEOUT, cluster.metadata.list_removals());
-        let ((refreshed, faulty_disks), groups, backfill, removals) =
-            tokio::join!(refresh, check_groups(cluster), backfill, removals);
+        let ((refreshed, faulty_disks), groups, backfill, removals, trees) =
+            tokio::join!(refresh, check_groups(cluster), backfill, removals, trees);
         let removals = removals.ok().and_then(Result::ok).unwrap_or_default();
         let is_current = matches!(refreshed, Ok(Ok(_)));
         let (reporter, activity) = (self.clone(), self.list_activity());
@@ -121,6 +122,7 @@ impl StatusReporter {
             space: Some(reporter.accounting.space.describe_space()),
             backfill: backfill.ok().flatten(),
             removals: drains::describe_removals(removals, Timestamp::now()),
+            availability_trees: trees.ok().and_then(Result::ok),
             ..reporter.describe_cluster(is_current, groups, faulty_disks, write_error, &activity)
         })
         .await
@@ -263,6 +265,7 @@ impl StatusReporter {
             unrepairable_volume_count,
             scrub: describe_scrub(&self.cluster, self.default_scrub_interval, &view),
             backfill: None,
+            availability_trees: None,
             space: None,
             recent_findings: findings.rev().take(MAX_FINDING_COUNT).collect(),
             damaged_volume_count: damaged_volumes.count(),

@@ -78,6 +78,9 @@ pub struct StatusReport {
     /// The progress of the backfill, if its format is active and every shard has answered.
     #[serde(default)]
     pub backfill: Option<BackfillReport>,
+    /// The state of the availability trees, if their format is active and every shard has answered.
+    #[serde(default)]
+    pub availability_trees: Option<clast_metadata::TreeReport>,
     /// The latest observations of damaged or forged data, newest first.
     pub recent_findings: Vec<FindingReport>,
     /// The largest number of unavailable slots in one volume.

@@ -40,6 +40,9 @@ pub struct SettingsUpdate {
     /// The new rate of the backfill.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub backfill_rate: Option<u64>,
+    /// The new rate of a build of the availability trees.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tree_build_rate: Option<u64>,
 }
 
 /// The settings in effect.
@@ -69,6 +72,9 @@ pub struct SettingsReport {
     /// The most keys per second that it copies.
     #[serde(default)]
     pub backfill_rate: u64,
+    /// The most rows per second that a build of the availability trees indexes in each shard.
+    #[serde(default)]
+    pub tree_build_rate: u64,
 }
 
 impl SettingsUpdate {
@@ -88,6 +94,7 @@ impl SettingsUpdate {
             layout: self.layout.or(settings.layout),
             is_backfill_paused: !self.backfill.unwrap_or(!settings.is_backfill_paused),
             backfill_rate: self.backfill_rate.or(settings.backfill_rate),
+            tree_build_rate: self.tree_build_rate.or(settings.tree_build_rate),
             ..*settings
         };
     }
@@ -139,6 +146,7 @@ impl MembershipCommands {
             layout,
             backfill: !settings.is_backfill_paused,
             backfill_rate: settings.get_backfill_rate(),
+            tree_build_rate: settings.get_tree_build_rate(),
         })
     }
 }

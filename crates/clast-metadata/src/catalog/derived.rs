@@ -21,8 +21,9 @@ use super::schema::{
     ATTACHMENT_REVISIONS, AVAILABILITY_ROWS, INDEX_STATE, MANIFESTS, REPLACED_KEYS, ROW_QUEUE,
     ROWS_BY_FILE, ROWS_BY_TIME, SECONDARY_ROWS,
 };
-use super::secondary::get_exclusion;
+use super::secondary::{get_exclusion, is_first_row_key};
 use super::selector_set::SelectorSet;
+use super::types::is_zero;
 use super::unindexed::check_indexed;
 use crate::error::Outcome;
 use crate::request::{Command, Query};
@@ -32,8 +33,10 @@ use crate::{Exclusion, FileName, ObjectRow, Rejection, RowSelector};
 /// Bounds the time for which one command delays the writes of its shard.
 const ROWS_PER_COMMAND: usize = 1024;
 const DELETIONS_PER_COMMAND: usize = 16 * ROWS_PER_COMMAND;
-/// The queue entries that one page examines. A correction in a row's history counts as an entry.
-const MAX_EXAMINED_ENTRY_COUNT: usize = 2048;
+/// The queue entries that one page lists. A correction in a row's history counts as an entry.
+const MAX_LISTED_ENTRY_COUNT: usize = 2048;
+/// The entries that it examines. A query of a few channels passes a long queue in few round trips.
+const MAX_EXAMINED_ENTRY_COUNT: usize = 32 * MAX_LISTED_ENTRY_COUNT;
 
 /// How far a shard has built its part of a generation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +61,9 @@ pub struct IndexProgress {
     pub is_outdated: bool,
     /// The progress of the generation.
     pub cursor: IndexCursor,
+    /// The files whose first row is below the cursor.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub indexed_file_count: u64,
     /// Whether the index by time is complete.
     pub has_time_order: bool,
     /// The sequence numbers of the queued rows. A scan of only these skips the store's tombstones.
@@ -72,6 +78,9 @@ pub struct IndexProgress {
 }
 
 impl IndexProgress {
+    /// The most rows by which one command advances the cursor.
+    pub const ROWS_PER_STEP: usize = ROWS_PER_COMMAND;
+
     /// Returns whether the shard has applied at least `min_counts`.
     pub(crate) fn has_applied(&self, min_counts: &UpdateCounts) -> bool {
         (min_counts.iter()).all(|(shard, count)| self.applied_counts.get(shard) >= Some(count))
@@ -220,6 +229,7 @@ impl Command for StartIndexGeneration {
             generation: self.generation,
             is_outdated: false,
             cursor: IndexCursor::Deleting(Bytes::new()),
+            indexed_file_count: 0,
             has_time_order,
             queue,
             next_sequence,
@@ -251,7 +261,9 @@ fn advance_cursor(transaction: &mut Transaction, progress: &mut IndexProgress) -
             None => IndexCursor::End,
         };
         progress.has_time_order |= progress.cursor == IndexCursor::End;
-        for (_, row) in entries {
+        let counts_files = transaction.get_format_version() >= FormatVersion::TREE_BUILD_PROGRESS;
+        for (key, row) in entries {
+            progress.indexed_file_count += u64::from(counts_files && is_first_row_key(&key));
             progress.add_row(transaction, &row)?;
         }
     }
@@ -433,14 +445,17 @@ impl Query for ListQueuedRows {
             }
         };
         let end = self.sequences.end.min(progress.next_sequence);
-        let (mut rows, mut remaining, mut examined_count) = (Vec::new(), end..end, 0);
+        let (mut rows, mut remaining) = (Vec::new(), end..end);
+        let (mut examined_count, mut listed_count) = (0, 0);
         let ranges = progress.queue.iter();
         'scan: for range in
             ranges.map(|range| range.start.max(self.sequences.start)..range.end.min(end))
         {
             let start = range.start;
             for (sequence, row) in range.zip(ROW_QUEUE.scan_prefix(view, (), start)?) {
-                if examined_count >= MAX_EXAMINED_ENTRY_COUNT {
+                if examined_count >= MAX_EXAMINED_ENTRY_COUNT
+                    || listed_count >= MAX_LISTED_ENTRY_COUNT
+                {
                     remaining = sequence..end;
                     break 'scan;
                 }
@@ -448,7 +463,7 @@ impl Query for ListQueuedRows {
                 let row = row?;
                 if is_selected(&row) {
                     let exclusion = load_row_exclusion(view, &row)?;
-                    examined_count += exclusion.history.len();
+                    listed_count += 1 + exclusion.history.len();
                     rows.push(QueuedRow {
                         sequence,
                         row,

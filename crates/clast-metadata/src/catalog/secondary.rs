@@ -154,6 +154,11 @@ fn list_rows(
     })
 }
 
+/// Returns whether `key` of [`SECONDARY_ROWS`] is that of the first row of its object.
+pub(super) fn is_first_row_key(key: &[u8]) -> bool {
+    key.ends_with(&0_u32.to_key_bytes())
+}
+
 enum Step {
     Accept,
     Ignore,

@@ -1,5 +1,6 @@
 //! Calls to the catalog shards.
 
+use bytes::Bytes;
 use clast_planner::ChunkAddress;
 use clast_raft::{GroupId, RequestKind};
 use futures::future::try_join_all;
@@ -19,6 +20,32 @@ use crate::{
     FileName, ListRequest, Listing, Manifest, ManifestInsert, ObjectSummary, Part, PartListing,
     UniqueId, Upload, UploadRef, UploadState,
 };
+
+impl MetadataClient {
+    /// Returns a published manifest of a key, if a follower in this process's site has one that `is_authentic`.
+    /// A follower may lag, so `None` does not show that the key is absent.
+    pub async fn find_follower_manifest(
+        &self,
+        bucket: &str,
+        key: &str,
+        is_authentic: impl Fn(&Manifest) -> bool,
+    ) -> Option<Manifest> {
+        let group = GroupId::Catalog(self.compute_shard(bucket, key));
+        let decode_reply = |reply| {
+            let manifest: Option<Manifest> = decode_response(&reply).ok()?;
+            (manifest.as_ref().is_none_or(&is_authentic)).then_some(manifest)
+        };
+        let query = encode_manifest_query(bucket, key);
+        (self.transport.query_follower(group, query, decode_reply)).await?
+    }
+}
+
+fn encode_manifest_query(bucket: &str, key: &str) -> Bytes {
+    encode_request::<CatalogQuery>(GetManifest {
+        bucket: bucket.to_owned(),
+        key: key.to_owned(),
+    })
+}
 
 impl<T: Transport> MetadataClient<T> {
     /// Returns the shard of a key. The hash function is part of the stored format.
@@ -73,10 +100,7 @@ impl<T: Transport> MetadataClient<T> {
     pub async fn get_manifest(&self, bucket: &str, key: &str) -> Result<Option<Manifest>> {
         let shard = self.compute_shard(bucket, key);
         let group = GroupId::Catalog(shard);
-        let query = encode_request::<CatalogQuery>(GetManifest {
-            bucket: bucket.to_owned(),
-            key: key.to_owned(),
-        });
+        let query = encode_manifest_query(bucket, key);
         // Content is immutable, so only "not found" needs the confirmation of a quorum.
         match decode_response(&self.transport.query_committed(group, query.clone()).await?)? {
             None => decode_response(&self.call_shard(shard, RequestKind::Query, query).await?),

@@ -19,6 +19,7 @@ mod search_batch;
 mod secondary;
 mod staging;
 mod superseded;
+mod tree_report;
 mod unsettled_epochs;
 mod volumes;
 
@@ -35,6 +36,7 @@ use serde::de::DeserializeOwned;
 pub use self::availability::{IndexError, SpanLoader};
 pub use self::recovery::encode_recovery_start;
 pub use self::search_batch::SearchBatcher;
+pub use self::tree_report::TreeReport;
 use crate::request::{Command, check_format};
 use crate::{MetadataError, Rejection};
 
@@ -134,7 +136,7 @@ impl Transport for RaftClient {
     }
 }
 
-/// Calls the `cluster` group and the catalog shards. All reads are linearizable.
+/// Calls the `cluster` group and the catalog shards. Reads are linearizable unless they say otherwise.
 ///
 /// A method needs a gateway's certificate unless its documentation says otherwise.
 #[derive(Clone)]

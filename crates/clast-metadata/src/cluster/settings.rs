@@ -33,6 +33,8 @@ const DEFAULT_GRID_STRIPE_DEPTH: usize = 16;
 
 const BACKFILL_RATE_RANGE: RangeInclusive<u64> = 1..=1_000_000_000;
 const DEFAULT_BACKFILL_RATE: u64 = 5000;
+/// About 40% of the one thread on which a replica applies commands.
+const DEFAULT_TREE_BUILD_RATE: u64 = 3000;
 
 /// The run-time settings of a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +62,9 @@ pub struct ClusterSettings {
     /// `None` selects the default. See [`Self::get_backfill_rate`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub backfill_rate: Option<u64>,
+    /// `None` selects the default. See [`Self::get_tree_build_rate`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tree_build_rate: Option<u64>,
     /// `None` selects the layout that the cluster was created with. See [`Self::get_layout`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub layout: Option<LayoutKind>,
@@ -79,6 +84,7 @@ impl Default for ClusterSettings {
             max_stripe_depth: None,
             is_backfill_paused: false,
             backfill_rate: None,
+            tree_build_rate: None,
             layout: None,
             revision: 0,
         }
@@ -136,6 +142,11 @@ impl ClusterSettings {
     pub fn get_backfill_rate(&self) -> u64 {
         self.backfill_rate.unwrap_or(DEFAULT_BACKFILL_RATE)
     }
+
+    /// Returns the most rows per second that a build of the availability trees indexes in each shard.
+    pub fn get_tree_build_rate(&self) -> u64 {
+        self.tree_build_rate.unwrap_or(DEFAULT_TREE_BUILD_RATE)
+    }
 }
 
 pub(super) fn load_settings(view: &ReadView) -> Outcome<ClusterSettings> {
@@ -163,6 +174,9 @@ impl Command for ReplaceSettings {
     type Response = ();
 
     fn get_required_format(&self) -> FormatVersion {
+        if self.settings.tree_build_rate.is_some() {
+            return FormatVersion::TREE_BUILD_PROGRESS;
+        }
         if self.settings.is_node_repair_rate_fixed {
             return FormatVersion::STREAM_ADMISSION;
         }
@@ -207,6 +221,10 @@ impl Command for ReplaceSettings {
         ensure_argument!(
             BACKFILL_RATE_RANGE.contains(&rate),
             "backfill_rate is {rate} keys per second, outside {BACKFILL_RATE_RANGE:?}"
+        );
+        ensure_argument!(
+            settings.get_tree_build_rate() > 0,
+            "tree_build_rate is 0 rows per second, expected at least 1"
         );
         let current = load_settings(transaction)?;
         if current == settings {

@@ -148,20 +148,31 @@ impl Discovery {
         group: GroupId,
         max_age: Duration,
     ) -> Option<LeaderRoute> {
-        {
-            let (route, now) = (self.lock_route(group), Instant::now());
-            if (route.leader.as_ref()).is_some_and(|leader| leader.relay.is_some())
-                && route.is_current(now, MAX_RELAYED_ROUTE_AGE)
-            {
-                if !route.is_current(now, max_age)
-                    && let Ok(search_guard) = route.search_lock.clone().try_lock_owned()
-                {
-                    self.start_search(group, search_guard);
-                }
-                return route.leader.clone();
-            }
+        let has_usable_relay = {
+            let route = self.lock_route(group);
+            (route.leader.as_ref()).is_some_and(|leader| leader.relay.is_some())
+                && route.is_current(Instant::now(), MAX_RELAYED_ROUTE_AGE)
+        };
+        if has_usable_relay && let Some(route) = self.get_route_and_refresh(group, max_age) {
+            return Some(route);
         }
         self.wait_for_route(group, max_age).await
+    }
+
+    /// Returns the known route to the leader of `group`, and refreshes one that is older than `max_age`
+    /// in the background.
+    pub(super) fn get_route_and_refresh(
+        self: &Arc<Self>,
+        group: GroupId,
+        max_age: Duration,
+    ) -> Option<LeaderRoute> {
+        let route = self.lock_route(group);
+        if !route.is_current(Instant::now(), max_age)
+            && let Ok(search_guard) = route.search_lock.clone().try_lock_owned()
+        {
+            self.start_search(group, search_guard);
+        }
+        route.leader.clone()
     }
 
     /// The search has its own task, so a cancelled caller does not make the others start over.

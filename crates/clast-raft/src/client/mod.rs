@@ -3,6 +3,7 @@
 mod confirmation;
 mod discovery;
 mod failed_queries;
+mod followers;
 mod history;
 mod lineage;
 mod peer_cache;
@@ -29,6 +30,7 @@ use crate::protocol::{Execute, Operation, Refusal};
 use crate::{GroupId, LeadershipId};
 use discovery::Discovery;
 use failed_queries::FailedQueries;
+use followers::FollowerSelector;
 use relay::LeaderRoute;
 
 /// The largest command that a group accepts, in bytes.
@@ -95,6 +97,7 @@ pub enum RaftError {
 pub struct RaftClient {
     pub(crate) discovery: Arc<Discovery>,
     failed_queries: Arc<FailedQueries>,
+    followers: Arc<FollowerSelector>,
     catalog_shard_count: u32,
 }
 
@@ -122,6 +125,7 @@ impl RaftClient {
         Self {
             discovery: Arc::new(Discovery::new(peers, bundle, peer_cache)),
             failed_queries: Arc::default(),
+            followers: Arc::new(FollowerSelector::new(bundle.identity().site.clone())),
             catalog_shard_count: bundle.parameters().catalog_shard_count,
         }
     }

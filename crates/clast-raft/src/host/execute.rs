@@ -1,4 +1,4 @@
-//! Executes clients' commands and queries on a leader.
+//! Executes clients' commands and queries on a leader, and queries that tolerate staleness on a follower.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -7,6 +7,7 @@ use bytes::Bytes;
 use clast_common::task::run_blocking;
 use clast_rpc::encoding::encode;
 use clast_rpc::{Identity, Payload, Role};
+use openraft::async_runtime::WatchReceiver;
 
 use super::Host;
 use crate::client::check_command_length;
@@ -15,7 +16,7 @@ use crate::protocol::{Execute, Operation, Refusal, describe_refusal};
 use crate::replica::{Instance, Replica};
 use crate::storage::{OperationKind, Severity};
 use crate::types::{Command, GroupRecord};
-use crate::{GroupId, MachineError, ReadView, StateMachine, StoreError};
+use crate::{BootstrapId, GroupId, LeadershipId, MachineError, ReadView, StateMachine, StoreError};
 
 const MAX_WATCH_DURATION: Duration = Duration::from_secs(600);
 /// A command up to this long is authorized without a blocking thread, which would cost more.
@@ -53,21 +54,14 @@ pub(super) async fn execute_operation(
     }
     host.check_storage(group).map_err(Refusal::from_transient)?;
     let replica = host.get_replica(group)?;
-    let instance = replica
-        .get_instance()
-        .filter(|instance| instance.raft.is_leader());
-    let instance = instance.ok_or_else(|| Refusal::from_transient("the node is not the leader"))?;
-    instance.check_state()?;
-    let leadership = instance.get_leadership();
-    let expected_leadership = request.leadership;
-    // The comparison that a refusal causes would hide the planted bug from the history checker.
-    #[cfg(feature = "fault-injection")]
-    let expected_leadership =
-        expected_leadership.filter(|_| !clast_faults::is_fault_set("bug_vote_from_old_disk"));
-    if expected_leadership.is_some_and(|expected| expected != leadership) {
-        return Err(Refusal::OtherLeadership(leadership));
-    }
-    if !matches!(operation, Operation::Watch { .. }) {
+    let instance = match operation {
+        Operation::QueryFollower { history } => get_current_voter(&replica, history)?,
+        _ => get_leader(&replica, request.leadership)?,
+    };
+    if !matches!(
+        operation,
+        Operation::Watch { .. } | Operation::QueryFollower { .. }
+    ) {
         activate_format(&host, &instance).await?;
     }
     let min_index = match operation {
@@ -112,6 +106,7 @@ pub(super) async fn execute_operation(
             instance.read_barrier.wait_until_current().await?;
             0
         }
+        Operation::QueryFollower { .. } => 0,
         Operation::Watch { after_index, wait } => {
             // After a timeout the query sees the unchanged state.
             let _ = tokio::time::timeout(
@@ -139,6 +134,44 @@ pub(super) async fn execute_operation(
         move |machine, view| machine.query(&caller, &body, view),
     )
     .await
+}
+
+/// Returns the instance of `replica` if it leads, under `expected_leadership` if that is given.
+fn get_leader(
+    replica: &Replica,
+    expected_leadership: Option<LeadershipId>,
+) -> Result<Arc<Instance>, Refusal> {
+    let instance = replica
+        .get_instance()
+        .filter(|instance| instance.raft.is_leader());
+    let instance = instance.ok_or_else(|| Refusal::from_transient("the node is not the leader"))?;
+    instance.check_state()?;
+    let leadership = instance.get_leadership();
+    // The comparison that a refusal causes would hide the planted bug from the history checker.
+    #[cfg(feature = "fault-injection")]
+    let expected_leadership =
+        expected_leadership.filter(|_| !clast_faults::is_fault_set("bug_vote_from_old_disk"));
+    if expected_leadership.is_some_and(|expected| expected != leadership) {
+        return Err(Refusal::OtherLeadership(leadership));
+    }
+    Ok(instance)
+}
+
+/// Returns the instance of `replica` if it is an undamaged voter of `history` that has recently heard
+/// from a leader. A restarted replica becomes a voter only once it has caught up (I7).
+fn get_current_voter(replica: &Replica, history: BootstrapId) -> Result<Arc<Instance>, Refusal> {
+    let is_current = |instance: &Arc<Instance>| {
+        let receiver = instance.raft.server_metrics();
+        let is_voter =
+            (receiver.borrow_watched().membership_config.voter_ids()).any(|id| id == instance.id);
+        is_voter
+            && replica.bootstrap_id == history
+            && !replica.store.is_damaged()
+            && !replica.is_leaderless()
+            && !instance.get_report().is_behind
+    };
+    let instance = replica.get_instance().filter(is_current);
+    instance.ok_or_else(|| Refusal::from_transient("the node is not a current voter"))
 }
 
 /// Raises the format version of the group that `instance` leads to that of this process.

@@ -4,6 +4,7 @@ mod bootstrap;
 mod cluster;
 mod copies;
 mod damage;
+mod followers;
 mod full_disk;
 mod hung_disk;
 mod machine;

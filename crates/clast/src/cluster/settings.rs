@@ -44,6 +44,9 @@ pub struct SetArguments {
     /// Most keys per second that the backfill copies in the whole cluster
     #[arg(long, value_name = "COUNT")]
     backfill_rate: Option<u64>,
+    /// Most rows per second that a build of the availability trees indexes in each catalog shard
+    #[arg(long, value_name = "COUNT")]
+    tree_build_rate: Option<u64>,
     #[command(flatten)]
     report: ReportArguments,
 }
@@ -61,6 +64,7 @@ impl SetArguments {
             layout: self.layout,
             backfill: self.backfill,
             backfill_rate: self.backfill_rate,
+            tree_build_rate: self.tree_build_rate,
         };
         let client = self.report.connection.create_client()?;
         let report: SettingsReport = client.post_command("settings", &update).await?;
@@ -96,9 +100,10 @@ impl Report for SettingsReport {
         )?;
         writeln!(
             output,
-            "backfill\t{}\nbackfill-rate\t{} keys/s\nlayout\t{}",
+            "backfill\t{}\nbackfill-rate\t{} keys/s\ntree-build-rate\t{} rows/s in each shard\nlayout\t{}",
             if self.backfill { "on" } else { "off" },
             self.backfill_rate,
+            self.tree_build_rate,
             self.layout
         )
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clast_gateway::status::{RaftGroupReport, StatusReport, TrafficReport};
 use clast_gateway::usage::SpaceReport;
+use clast_metadata::TreeReport;
 use clast_objects::BackfillReport;
 
 use crate::output::{Report, ReportArguments, escape_controls};
@@ -98,6 +99,9 @@ impl Report for StatusReport {
         if let Some(backfill) = &self.backfill {
             backfill.write_text(output)?;
         }
+        if let Some(trees) = &self.availability_trees {
+            trees.write_text(output)?;
+        }
         self.raft_groups
             .iter()
             .try_for_each(|group| group.write_text(output))
@@ -163,6 +167,19 @@ impl Report for BackfillReport {
             write!(output, ", about {}", humantime::format_duration(duration))?;
         }
         writeln!(output)
+    }
+}
+
+impl Report for TreeReport {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        let Some(stored_file_count) = self.stored_file_count else {
+            return Ok(());
+        };
+        writeln!(
+            output,
+            "Availability trees\tbeing built: {} of at most {stored_file_count} files indexed, {} of the shards unfinished",
+            self.indexed_file_count, self.unfinished_shard_count
+        )
     }
 }
 

@@ -7,6 +7,8 @@ mod cli;
 mod consensus;
 #[cfg(feature = "fault-injection")]
 mod faults;
+#[cfg(feature = "fault-injection")]
+mod follower_reads;
 mod fragments;
 #[cfg(feature = "fault-injection")]
 mod integrity;
