@@ -37,6 +37,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [First bootstrap](bootstrap.md)
 - [Rejoin and cold start](rejoin-and-cold-start.md)
 - [Voters in a maintenance window](voters-in-maintenance.md)
+- [Copying a replica](replica-copies.md)
+- [The memory of a leader](leader-memory.md)
 - [Damaged replicas](replica-damage.md)
 - [A poisoned store with intact files](poisoned-store.md)
 - [Hung and full metadata disks](metadata-disk.md)
