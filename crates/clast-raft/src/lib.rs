@@ -43,3 +43,6 @@ pub use machine::{Candidate, MachineError, Machines, StateMachine};
 pub use space::SpaceUsage;
 pub use storage::{ReadView, StoreError, Transaction};
 pub use types::{BootstrapId, LeadershipId};
+
+/// The storage error of a node that has not opened its replicas yet. A recovery compares it, so it is part of the protocol.
+pub const STORE_OPENING_MESSAGE: &str = "the metadata store is still being opened";

@@ -6,6 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
+//! | `survey` | Asks the nodes about their replicas |
 //! | `slot_files`, `volumes` | List and audit the slot files, and commit the volume entries |
 //! | `reconcile`, `runs`, `coverage`, `matrix`, `holders` | Derive one volume's entry from its files. No I/O |
 //! | `catalog` | Finds released ranges and manifest copies, and inserts the copies |
@@ -45,6 +46,7 @@ mod revocations;
 mod rollback;
 mod runs;
 mod slot_files;
+mod survey;
 mod tag_secrets;
 mod volume_marks;
 mod volumes;
@@ -93,6 +95,7 @@ pub use self::restrictions::create_withdrawal_collector;
 pub use self::revocations::create_revocation_collector;
 pub use self::rollback::HistoryChecker;
 use self::rollback::{TailAction, examine_tails};
+use self::survey::survey_nodes;
 pub use self::volume_marks::{check_volume_marks, create_mark_sender};
 use self::voters::{VoterProgress, wait_for_voters};
 pub use self::wait_reasons::{WaitReasons, describe_unreconciled_volumes};
@@ -200,12 +203,12 @@ impl Recovery {
             )
         };
         let (rpc, mut raft) = create_clients();
-        let mut survey = raft.survey_cluster(Vec::new(), tolerance).await;
+        let mut survey = survey_nodes(&raft, Vec::new(), tolerance).await;
         let peers = list_peers(&survey);
         if revocations::collect_revocations(&rpc, &config.bundle, &peers).await {
             // The first client may still have a connection to a revoked node, or its answers.
             (_, raft) = create_clients();
-            survey = raft.survey_cluster(peers, tolerance).await;
+            survey = survey_nodes(&raft, peers, tolerance).await;
         }
         if !survey.has_cluster() {
             return Err(RecoveryError::NoCluster);
@@ -475,10 +478,7 @@ impl Recovery {
 
     async fn repeat_survey(&mut self) {
         let tolerance = self.config.bundle.parameters().profile.tolerance();
-        self.survey = self
-            .raft
-            .survey_cluster(list_peers(&self.survey), tolerance)
-            .await;
+        self.survey = survey_nodes(&self.raft, list_peers(&self.survey), tolerance).await;
     }
 
     fn get_next_epoch(&self) -> Result<u32, RecoveryError> {
@@ -536,10 +536,12 @@ impl Recovery {
         let view = cluster.get_view();
         let members =
             (view.topology().nodes()).filter(|node| node.membership != Membership::Removed);
-        self.survey = self
-            .raft
-            .survey_cluster(members.map(get_peer).collect(), cluster.profile.tolerance())
-            .await;
+        self.survey = survey_nodes(
+            &self.raft,
+            members.map(get_peer).collect(),
+            cluster.profile.tolerance(),
+        )
+        .await;
         Ok(self.cluster.insert(Arc::new(cluster)).clone())
     }
 

@@ -52,7 +52,7 @@ impl Host {
         let cause = if let Some(failure) = self.failure.get() {
             failure.clone()
         } else if !self.disk.is_open.load(Ordering::Acquire) {
-            "the metadata store is still being opened".to_owned()
+            crate::STORE_OPENING_MESSAGE.to_owned()
         } else if let Some(cause) = self.disk.closed_replicas.read().get(&group) {
             cause.clone()
         } else if let Some(error) = self.disk.pending_replacements.read().get(&group) {
