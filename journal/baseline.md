@@ -27,7 +27,7 @@ compilers and tests**, hence the factor of 6 instead of 4. The testbed's threads
 - The run with large files repairs 2.3 times as much as the first.
 - † These ran later, with the machine at most 34% busy, and with the setting `manifest_cache_size` added to `3f7d973d`. The link emulator now charges slow nodes to their site's link too; before that, the row had 67, 115 and 954 ms.
 - Cold manifests first meant a second dataset for the warm-up. That made only 3% of the reads cold, and passed with a p99 of 146 ms. Now every read asks the catalog. `0472e70b`, with the grid and that setting, failed too: 89, 367 and 5,145 ms, and 63 refused reads.
-  Its slowest lookups took seconds, probably because a failed node led one of the two shards.
+  Its slowest lookups took seconds, probably because a failed node led one of the two shards. A later build, still without reads from followers, passed in one run with a p99 of 122 ms.
 
 ## First figures of the tag
 
