@@ -47,3 +47,9 @@ The old stream remains for the time of a rolling upgrade, in both directions. It
 | 200,000 | 530 MiB | 243 MiB | 18.6 s | 2,062, none failed, slowest 120 ms |
 
 The tables had just been loaded, and include the log and obsolete rows. The old stream was not measured again on this data.
+
+With a release build and the nine processes of [the memory measurement](leader-memory.md), one follower was wiped after 300,000 PUTs. It received 90 MiB from its own site
+in 5.1 s, and then had 96 MiB of tables. The other followers that had never led had 103 to 124 MiB. The rate limit would have allowed 1.4 s.
+
+The source's node had been the leader, still had 44 threads, and grew from 166 to 345 MiB. Each chunk is probably built on another of those threads, whose allocator keeps the
+4 MiB. That is not confirmed or fixed. One thread for each export should remove it.
