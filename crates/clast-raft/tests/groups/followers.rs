@@ -16,11 +16,10 @@ async fn a_follower_answers_only_while_it_has_a_leader() {
     let mut cluster = Cluster::new(VOTER_COUNT).bootstrap().await;
     cluster.activate_format();
     cluster.write_marker("activated").await;
-    let reply = wait_until("a follower answers", async || {
-        query_follower(&cluster).await
+    wait_until("a follower has applied the value", async || {
+        (query_follower(&cluster).await).filter(|value| value == "bootstrapped")
     })
     .await;
-    assert_eq!(reply, "bootstrapped");
 
     // The client is in the first site.
     (cluster.stop_nodes((0..VOTER_COUNT).filter(|index| index % SITE_COUNT != 0))).await;

@@ -85,7 +85,10 @@ impl Fixture {
 async fn lagging_followers_neither_hide_a_new_file_nor_serve_a_withdrawn_one() {
     let fixture = Fixture::start(&["withdrawn", "replicated"]).await;
     fixture.wait_for_follower_read("replicated").await;
-    let rules = json!([{"senders": fixture.remote_nodes, "is_blocked": true}]);
+    // Isolating them from more nodes could take the quorum from a leader of `cluster` among them.
+    let status: StatusReport = fixture.cluster.get_report("status", &[]).await;
+    let leader = status.raft_groups[1].leader.as_ref().unwrap();
+    let rules = json!([{"senders": [leader], "is_blocked": true}]);
     for follower in &fixture.followers {
         fixture.cluster.set_fault(follower, "network", &rules);
     }
