@@ -91,6 +91,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [Which buckets the FDSN services serve](served-buckets.md)
 - [Withdrawal, supersession and past answers](corrections.md)
 - [Availability and wide searches at ten years](availability-trees.md)
+- [A minute of 1,000 stations from cold disks](cold-minute.md)
+- [Manifests from followers](follower-reads.md)
 - [A change that is published late counts for `asof` from its reservation](late-publication-backdates-change.md)
 
 ## Failure detection, repair and membership

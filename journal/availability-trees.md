@@ -71,13 +71,32 @@ docs/waveforms.md has the table and the commands. The machine had a load average
 
 The benchmark had stopped working before this change. No process believes a leader without a follower, so groups of one voter were never found.
 
+## Ten million files
+
+Two voters of that size did not fit on the disk, so the benchmark now runs one copy of each state machine behind an emulated delay, and its manifests have no chunks. docs/waveforms.md has the table.
+No query's time grew by half from a tenth to the full size, except the list of all spans, whose answer grew sixfold. The CPU time of the search doubled, to 0.41 s. The first run had the busier machine, which flatters the comparison of times.
+
+The derived rows seemed to double the catalog. That figure included the Raft logs and tables that awaited compaction. Without logs, 1.03 million files took 285 MiB before the build and 722 MiB after it.
+The 10.3 million took 9.8 GiB at the end of the build and 6.6 GiB two minutes later, of which the other tables are about 2.8 GiB if they scale. That is 0.4 kB per file, so the encoding was left alone.
+
+A profile of the load and the build was flat, mostly in the storage engine's iterators and the allocator. A row costs 130 µs at the tenth.
+
+## While the trees cannot answer
+
+The search of each file looked 36 hours around a short window only for band codes of slow rates, and less far if that exceeded its limit. So it could omit a span.
+
+| Option | Verdict |
+|---|---|
+| Shards filter rows by their sample rate | The row of a file with gaps has none, so about three files per channel would need their index |
+| Shards return the nearest row of each channel | 1.7 million rows for the network, and not exact with several rates or qualities |
+| Search 36 hours for every channel, or refuse | Chosen. A short window of more than about 250 stations gets 413 until the build ends |
+
+The build's rate is a setting per shard, because the thread that it competes for is per shard. The backfill's setting would have meant a week at year 10.
+
 ## What is left
 
-- **Space.** The tables grew from 1.4 to 2.9 GiB, measured before compactions could drop the queue and rewritten nodes. Rows by time could be stored once per file, and nodes without field names.
-- **A row costs about 180 µs on each voter**, probably for its five range scans; no profile confirms it. That is nothing at 27 rows a second, but a query waits for the queue after a burst. The first extent after 216,000 rows took 81 s
-  with two shards, where a thread got about a tenth of a core, and over 120 s in a debug build. A query and the background task also apply the same rows side by side.
-- **A build starts at the same station in every shard**, so all first load one home shard. It has no rate limit, and only the log shows its progress.
+- **A query waits for the queued rows that concern it**, at 5,000 to 8,000 rows a second in each shard. It now passes the rows of other channels 65,536 at a time instead of 2,048, which was not timed. A query and the background task also apply the same rows side by side.
+- **A build starts at the same station in every shard**, so all first load one home shard, which can then get more than the rate limit.
 - **The recovery of one shard rebuilds all trees.** With a checkpoint of that shard, only its changed files and its stations would need that.
-- **A window on the whole network** reads both edges of every channel: 4.5 s of CPU for 27,000. Older channels add up to three levels.
+- **A window on the whole network** reads both edges of every channel: 6.4 s of CPU for 27,000 with 13 days. Older channels add up to two more levels.
 - **`limit` applies at the gateway**, so a `query` of over a million spans gets 413 despite it.
-- **Ten million files** need over 20 GB for each of the two voters, and were not measured.

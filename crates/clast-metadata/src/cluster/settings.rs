@@ -33,7 +33,7 @@ const DEFAULT_GRID_STRIPE_DEPTH: usize = 16;
 
 const BACKFILL_RATE_RANGE: RangeInclusive<u64> = 1..=1_000_000_000;
 const DEFAULT_BACKFILL_RATE: u64 = 5000;
-/// About 40% of the one thread on which a replica applies commands.
+/// About half of the one thread on which a replica applies commands.
 const DEFAULT_TREE_BUILD_RATE: u64 = 3000;
 
 /// The run-time settings of a cluster.
