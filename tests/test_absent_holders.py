@@ -152,6 +152,31 @@ def test_tail_of_an_interrupted_write_causes_no_refusal(start_small_cluster):
         assert send_request(cluster, "HEAD", "archive/unknown").status == 404
 
 
+def test_volume_that_was_opened_since_the_voters_started_causes_no_refusal(start_small_cluster):
+    """Three files do not rule out a tail, but no backup can have been restored since."""
+    with start_small_cluster(
+        *CLUSTER_OPTIONS, node_count=30, CLAST_MAX_ACTIVE_VOLUMES="1"
+    ) as cluster:
+        cluster.get_report("cluster", "set", "--rebalance", "off")
+        client = cluster.create_client()
+        client.create_bucket(Bucket="archive")
+        client.put_object(Bucket="archive", Key="before", Body=b"before")
+
+        def list_voter_sets() -> list[set[str]]:
+            return [set(group["voters"]) for group in cluster.get_report("status")["raft_groups"]]
+
+        wait_until(lambda: all(len(names) == 9 for names in list_voter_sets()), "9 nodes vote")
+        voter_sets = list_voter_sets()
+        holders = [slot["node"] for slot in cluster.get_report("volume", "show", "1")["slots"]]
+        absent_nodes = min(
+            itertools.combinations(holders, 6),
+            key=lambda names: max(len(voters.intersection(names)) for voters in voter_sets),
+        )
+        cluster.run_dev_command("kill", "gateway-0", *absent_nodes)
+        cluster.run_dev_command("start", "gateway-0")
+        assert send_request(cluster, "HEAD", "archive/unknown").status == 404
+
+
 def test_gateway_that_starts_without_many_nodes_frees_space(start_small_cluster):
     with start_small_cluster(
         *CLUSTER_OPTIONS, node_count=15, CLAST_MAX_ACTIVE_VOLUMES="1"

@@ -1,8 +1,10 @@
-//! Rules out a restore since a tail was written: a restore stops every voter of the `cluster` group.
+//! Rules out a restore since a volume was opened: a restore stops every voter of the `cluster` group.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use clast_planner::SlotFileId;
+use clast_metadata::ClusterView;
+use clast_planner::{NodeId, SlotFileId, Volume};
 use clast_protocol::GetElapsedTime;
 use clast_raft::GroupId;
 use clast_rpc::{Payload, Peer};
@@ -10,24 +12,27 @@ use clast_runtime::cluster::{ClusterHandle, get_peer};
 use futures::future::join_all;
 use tokio::time::Instant;
 
-use super::tail::Tail;
-
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Returns false if most voters of `cluster` have been running since before the holders of `tail` opened their files.
-pub(super) async fn may_precede_cold_start(cluster: &ClusterHandle, tail: &Tail<'_>) -> bool {
-    let opened_files = Vec::from_iter(tail.files.iter().filter(|(_, header)| header.was_opened));
-    if opened_files.is_empty() {
-        return true;
-    }
+/// Returns false if most voters of `cluster` have been running since before one of `nodes` last opened its
+/// file of `volume`. Only a recovery and the volume's writer open the files, and both have examined its tail.
+pub(super) async fn may_precede_cold_start(
+    cluster: &ClusterHandle,
+    view: &ClusterView,
+    volume: &Volume,
+    nodes: &BTreeSet<NodeId>,
+) -> bool {
     let (mut holder_calls, mut voter_calls, now) = (Vec::new(), Vec::new(), Instant::now());
-    for (node, header) in opened_files {
-        holder_calls.push(fetch_age(
-            cluster,
-            get_peer(node),
-            Some(header.slot_file),
-            now,
-        ));
+    for (index, slot) in volume.iter_slots() {
+        if nodes.contains(&slot.node)
+            && let Some(node) = view.topology().get_node(slot.node)
+        {
+            let file = Some(volume.get_slot_file(index));
+            holder_calls.push(fetch_age(cluster, get_peer(node), file, now));
+        }
+    }
+    if holder_calls.is_empty() {
+        return true;
     }
     let voters = cluster.metadata.raft().list_known_voters(GroupId::Cluster);
     for voter in &voters {

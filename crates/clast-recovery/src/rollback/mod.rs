@@ -60,6 +60,12 @@ impl HistoryChecker {
         let (mut listed_nodes, mut volumes, mut has_failed) =
             (BTreeSet::new(), BTreeSet::new(), false);
         let (mut last_survey, mut is_first_round) = (SlotFileSurvey::default(), true);
+        // Every lost history precedes this process, so the end of a reconciliation does not renew the risk.
+        let accepted_volumes = BTreeSet::from_iter(
+            (self.cluster.get_view().archive_volumes())
+                .filter(|volume| volume.is_unreconciled())
+                .map(|volume| volume.id),
+        );
         while self.history.check_history().is_ok() {
             // This check would hide the planted bug from the history checker, which it is meant to test.
             #[cfg(feature = "fault-injection")]
@@ -112,7 +118,12 @@ impl HistoryChecker {
             if is_complete || Instant::now() >= deadline {
                 delay = MIN_CHECK_INTERVAL;
                 if !self.history.is_history_consistent() {
-                    let assessment = self.assess_survey(&last_survey, &listed_nodes, has_failed);
+                    let assessment = self.assess_survey(
+                        &last_survey,
+                        &listed_nodes,
+                        &accepted_volumes,
+                        has_failed,
+                    );
                     self.history.record_result(assessment.await);
                 }
             }
@@ -127,15 +138,17 @@ impl HistoryChecker {
     }
 
     /// Returns the result of a `survey` of `listed_nodes` that has given no proof. If its check `has_failed`,
-    /// its decodable tails are unexamined.
+    /// its decodable tails are unexamined. An operator has accepted the risk of `accepted_volumes`.
     async fn assess_survey(
         &self,
         survey: &SlotFileSurvey,
         listed_nodes: &BTreeSet<NodeId>,
+        accepted_volumes: &BTreeSet<VolumeId>,
         has_failed: bool,
     ) -> HistoryState {
         let (cluster, view) = (&*self.cluster, self.cluster.get_view());
         let absent = assess_absent_nodes(cluster.profile, &view, survey, listed_nodes);
+        let responders = &(listed_nodes | &survey.incomplete_nodes);
         let mut volumes = BTreeSet::new();
         for (volume, file_count) in absent.unchecked_volumes {
             let tail = survey.get_tail(&view, volume);
@@ -145,8 +158,9 @@ impl HistoryChecker {
             // So few files may all be stale, so what they lack is no evidence.
             let lacks_witnesses = file_count <= cluster.profile.tolerance();
             // The audit of a suspected tail is not repeated. A voter may only have missed a request.
-            if (lacks_witnesses || is_current)
-                && may_precede_cold_start(cluster, &tail).await
+            if !accepted_volumes.contains(&volume.id)
+                && (lacks_witnesses || is_current)
+                && may_precede_cold_start(cluster, &view, volume, responders).await
                 && (lacks_witnesses
                     || self.history.is_volume_suspected(volume.id)
                     || tail.may_have_copy(cluster).await)
@@ -155,7 +169,8 @@ impl HistoryChecker {
             }
         }
         for tail in survey.find_tails(cluster.profile, &view, |_| has_failed) {
-            if !is_loss_accepted(&view, tail.volume) && may_precede_cold_start(cluster, &tail).await
+            if !is_loss_accepted(&view, tail.volume)
+                && may_precede_cold_start(cluster, &view, tail.volume, responders).await
             {
                 volumes.insert(tail.volume.id);
             }
