@@ -21,11 +21,13 @@ A site without a voter asks the leader. Choosing the nearest site by latency was
 
 ## Measurements
 
-One run each, with clocks slowed 4 times, on a busy 32-core VM, without LTO. Slowed clocks hide three quarters of the CPU time.
+Single runs, with clocks slowed 4 times, on a busy 32-core VM, without LTO. Slowed clocks hide three quarters of the CPU time.
 
 | | Before | After |
 |---|---|---|
-| `main --tenth --seconds 20 --cold-manifests`: p99; refused reads | 5,145 ms; 63 | 96 ms; 0 |
+| `main --tenth --seconds 20 --cold-manifests`: p99; refused reads | 5,145 ms; 63. In a second run, a p99 of 122 ms | 96 ms; 0 |
 | `fdsn-cold --catalog-shards 32`: median of a HEAD with an uncached manifest; a cached one | | 0.28 ms; 0.05 ms |
+
+Whether a failed node led a shard was not recorded in any of these runs, so they do not prove that reads survive that case.
 
 An absent key now costs a local call more. A file that was published less than a heartbeat ago can be missing at the follower, and then costs what it did before.
