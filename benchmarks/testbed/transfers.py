@@ -154,7 +154,15 @@ def monitor_transfers(events: Events, volumes: Any) -> tuple[Repair, list[Replac
         if now > change_time + QUIET_SECONDS:
             break
         time.sleep(POLL_SECONDS)
-    ordered = sorted(replacements.values(), key=lambda slot: slot.commit_time)
+    # Other moves correct an imbalance that the event has not caused.
+    slots = [
+        slot
+        for slot in replacements.values()
+        if slot.was_lost
+        or slot.old_node in events.drained_nodes
+        or slot.new_node in events.joined_nodes
+    ]
+    ordered = sorted(slots, key=lambda slot: slot.commit_time)
     repair, total_length = Repair(event_time, start_time, progress=[]), 0
     for slot in ordered:
         total_length += slot.length

@@ -57,6 +57,15 @@ impl Drop for ChainPermit<'_> {
     }
 }
 
+/// What has delayed a chain.
+#[derive(Default)]
+pub(super) struct AdmissionDelay {
+    /// Whether it has waited for the rate of a node.
+    pub is_throttled: bool,
+    /// The node that withheld its permit until the timeout.
+    pub overruled_node: Option<NodeId>,
+}
+
 /// The admission of one run of a chain.
 pub(super) struct ChainAdmission<'a> {
     coordinator: &'a Coordinator,
@@ -100,9 +109,12 @@ impl<'a> ChainAdmission<'a> {
         }
     }
 
-    /// Waits until the chain may run, and returns its permits and the node that was overruled, if any.
-    /// `margin` is that of its volume.
-    pub async fn acquire_permit(mut self, margin: i64) -> (ChainPermit<'a>, Option<NodeId>) {
+    /// Waits until the chain may run, and returns its permits. `margin` is that of its volume.
+    pub async fn acquire_permit(
+        mut self,
+        margin: i64,
+        delay: &mut AdmissionDelay,
+    ) -> ChainPermit<'a> {
         // The index of the stream whose queue the next attempt joins.
         let mut refused_index = None;
         loop {
@@ -110,7 +122,8 @@ impl<'a> ChainAdmission<'a> {
             let (mut mode, mut indices) = (AdmissionMode::Immediate, self.list_indices());
             if let Some(index) = refused_index {
                 if !self.wait_in_queue(&mut permit, index, margin).await {
-                    return (permit, Some(self.streams[index].node));
+                    delay.overruled_node = Some(self.streams[index].node);
+                    return permit;
                 }
                 mode = AdmissionMode::Overcommitted;
                 indices.remove(index);
@@ -128,15 +141,16 @@ impl<'a> ChainAdmission<'a> {
                     .map(|(index, admission)| (self.streams[*index].node, admission.backlog_bytes)),
             );
             if refused_index.is_none() && backlogs.is_empty() {
-                return (permit, None);
+                return permit;
             }
             drop(permit);
-            let overruled_node = match refused_index.map(|index| self.streams[index].node) {
+            delay.is_throttled |= !backlogs.is_empty();
+            delay.overruled_node = match refused_index.map(|index| self.streams[index].node) {
                 Some(node) if self.is_overdue(node) => Some(node),
                 _ => self.wait_for_backlogs(backlogs).await,
             };
-            if overruled_node.is_some() {
-                return (self.create_permit(), overruled_node);
+            if delay.overruled_node.is_some() {
+                return self.create_permit();
             }
         }
     }

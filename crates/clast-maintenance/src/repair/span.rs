@@ -18,7 +18,7 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 
-use super::admission::ChainAdmission;
+use super::admission::{AdmissionDelay, ChainAdmission};
 use super::silence::wait_until_silent;
 use super::stalls::{HOP_TIMEOUT, MIN_HOP_TIMEOUT};
 use super::{Coordinator, wait_for_view};
@@ -59,13 +59,15 @@ pub(super) struct StreamReport {
     pub duration: Duration,
     /// The nodes that withheld a permit until the timeout.
     pub overruled_nodes: Vec<NodeId>,
+    /// Whether a chain has waited for the rate of a node.
+    pub is_throttled: bool,
 }
 
 /// How a chain waited for its permits.
 #[derive(Default)]
 struct AdmissionWait {
     duration: Duration,
-    overruled_node: Option<NodeId>,
+    delay: AdmissionDelay,
 }
 
 /// A prefix of `plan.range`. The helpers choose its end, because only they know record boundaries.
@@ -124,9 +126,10 @@ impl RepairSpan<'_> {
             ends,
             length,
             duration,
+            is_throttled: waits.iter().any(|wait| wait.delay.is_throttled),
             overruled_nodes: waits
                 .iter()
-                .filter_map(|wait| wait.overruled_node)
+                .filter_map(|wait| wait.delay.overruled_node)
                 .collect(),
         })
     }
@@ -224,8 +227,7 @@ impl RepairSpan<'_> {
         let admission = ChainAdmission::new(self.coordinator, chain, plan);
         let (arrival_time, mut start_time) = (Instant::now(), None);
         let stream = async {
-            let _permit;
-            (_permit, wait.overruled_node) = admission.acquire_permit(margin).await;
+            let _permit = admission.acquire_permit(margin, &mut wait.delay).await;
             start_time = Some(Instant::now());
             self.begin_trace(chain_index, plan).await?;
             let clock_lag = *self.coordinator.clock_lag.lock();

@@ -170,6 +170,9 @@ impl<'a> GroupTransfer<'a> {
 
     fn record_rate(&mut self, span: &RepairSpan<'_>, report: &StreamReport) {
         (self.stalls.avoided_helpers).extend(&report.overruled_nodes);
+        // With one row in transit, a linear chain sends as much, and no hop receives from all others.
+        let has_one_row = (span.plan.chains.iter()).all(|chain| chain.targets.len() == 1);
+        self.constraints.excludes_sources |= report.is_throttled && has_one_row;
         // A move gets little of a busy disk, and the hops of a traced span read one after another.
         if !self.is_move && !span.is_traced() {
             let chains = span.plan.chains.iter();
