@@ -413,18 +413,24 @@ async fn a_helper_that_answers_only_gateways_is_avoided() {
 async fn a_silent_helper_is_dropped_although_it_is_listed_as_up() {
     let fixture = Fixture::start_small(&["--repair-delay", "0s"]).await;
     let holders = fixture.find_neighbours_of_both_coordinators().await;
-    // The vote of gateway-1 keeps the helper up.
     let nodes = fixture.cluster.load_cluster_file().nodes.into_iter();
-    let rule = LinkRule {
-        senders: nodes
-            .map(|node| node.name)
-            .chain(["gateway-0".to_owned()])
-            .collect(),
+    let mut rule = LinkRule {
+        senders: nodes.map(|node| node.name).collect(),
         is_blocked: true,
         ..LinkRule::default()
     };
-    fixture.cluster.set_fault(&holders[1], "network", [rule]);
+    fixture.cluster.set_fault(&holders[1], "network", [&rule]);
     fixture.cluster.run_dev("kill", &holders[..1]);
+    // A helper that is already known to be silent would be in no chain.
+    wait_until("every repair has begun", async || {
+        fixture.list_volumes().await.iter().all(|volume| {
+            !volume.transfers.is_empty() || volume.slots.iter().all(|slot| slot.node != holders[0])
+        })
+    })
+    .await;
+    // The vote of gateway-1 keeps the helper up.
+    rule.senders.push("gateway-0".to_owned());
+    fixture.cluster.set_fault(&holders[1], "network", [&rule]);
     let log_path = fixture.cluster.directory().join("logs/gateway-0.log");
     wait_until("a chain drops the helper", async || {
         fs::read_to_string(&log_path)
