@@ -3,7 +3,7 @@
 //! It is the only live gateway, and so is responsible for every volume. Its runtime has one thread,
 //! so a task that does not yield shows as a late timer.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -14,7 +14,7 @@ use clast_gateway::status::StartupMonitor;
 use clast_gateway::{Gateway, GatewayConfig, UnregisteredGateway};
 use clast_metadata::{ClusterView, ClusterWatcher, MetadataClient};
 use clast_planner::repair::{RepairMode, apply_targets, choose_newcomers, draw_targets};
-use clast_planner::{Membership, NodeId, RangeSet, VolumeId};
+use clast_planner::{RangeSet, VolumeId};
 use clast_raft::RaftClient;
 use clast_rpc::{Bundle, Client, Payload, Role};
 use clast_runtime::cluster::get_peer;
@@ -141,24 +141,6 @@ fn measure_planning(view: &ClusterView) {
     );
 }
 
-/// Drains `nodes`, prints how soon their moves begin, and makes them active again.
-async fn measure_drain(
-    client: &MetadataClient,
-    watcher: &ClusterWatcher,
-    nodes: &[NodeId],
-) -> anyhow::Result<()> {
-    let remaining_nodes = BTreeSet::new();
-    let count_moves = || watcher.get_view().count_transferring_volumes();
-    ensure!(count_moves() == 0, "the idle cluster has transfers");
-    (client.change_membership(nodes, Membership::Draining, &remaining_nodes)).await?;
-    let first_move = wait_until("a move has begun", async || count_moves() > 0);
-    measure_phase("Drain of 20 nodes: first move", first_move).await??;
-    measure_phase("Starting further moves", sleep(IDLE_DURATION)).await?;
-    print_result("Volumes with moves under way", count_moves());
-    (client.change_membership(nodes, Membership::Active, &remaining_nodes)).await?;
-    wait_until("the moves have ended", async || count_moves() == 0).await
-}
-
 pub async fn measure_gateway(options: &ChildOptions) -> anyhow::Result<()> {
     let config = GatewayConfig {
         // There are no slot files to audit.
@@ -255,8 +237,6 @@ pub async fn measure_gateway(options: &ChildOptions) -> anyhow::Result<()> {
             .all(|node| node.is_up())
     })
     .await?;
-    let ids = Vec::from_iter(nodes.iter().map(|node| node.id));
-    measure_drain(&client, &watcher, &ids).await?;
     gateway.shut_down().await;
     measure_planning(&degraded_view);
     Ok(())

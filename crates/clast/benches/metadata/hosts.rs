@@ -8,10 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use clast_authority::Authority;
 use clast_metadata::{MetadataClient, MetadataError, NodeRegistration, create_machines};
 use clast_planner::NodeId;
-use clast_protocol::{
-    BeginTransfer, DirectoryReport, ListSlots, NodeReport, OpenSlot, Probe, RepairTraffic,
-    SlotError,
-};
+use clast_protocol::{ListSlots, NodeReport, OpenSlot, Probe, RepairTraffic, SlotError};
 use clast_raft::{HostConfig, RaftClient, RaftHost, Timing};
 use clast_rpc::{Client, Lane, Method, Payload, Role, Router, TransportConfig};
 use futures::future::{join_all, try_join_all};
@@ -25,7 +22,6 @@ use crate::measurement::wait_until;
 use crate::{Options, PROFILE};
 
 const NODE_CAPACITY: u64 = 400_000_000_000_000;
-const DISKS_PER_NODE: usize = 19;
 /// Short enough that a new voter needs a snapshot although the log consists of batches.
 const RETAINED_ENTRY_COUNT: u64 = 100;
 
@@ -166,12 +162,6 @@ impl Cluster {
     }
 }
 
-fn build_directory_report(index: usize) -> DirectoryReport {
-    let mut report = DirectoryReport::default();
-    report.disk.directory = format!("/srv/disk{index}");
-    report
-}
-
 fn build_router() -> Router {
     let mut router = Router::new();
     let has_failed = Arc::new(AtomicBool::new(false));
@@ -185,7 +175,7 @@ fn build_router() -> Router {
     router.register(move |_, Probe, _| {
         let report = NodeReport {
             draining_disks: Default::default(),
-            directories: Vec::from_iter((0..DISKS_PER_NODE).map(build_directory_report)),
+            directories: Vec::new(),
             down_slots: Vec::new(),
             ready: true,
             is_stopping: false,
@@ -203,8 +193,6 @@ fn build_router() -> Router {
     });
     router.register(|_, ListSlots, _| async { Ok((Vec::new(), Payload::empty())) });
     router.register(|_, _: OpenSlot, _| async { Ok(((), Payload::empty())) });
-    // A transfer stays under way until its timeout.
-    router.register(|_, _: BeginTransfer, _| std::future::pending());
     router
 }
 
