@@ -108,6 +108,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Draining one disk](disk-drains.md)
 - [Deciding whether a node may stop](stop-check.md)
 - [Placement and repair on the grid](grid-repair.md)
+- [Nodes admit repair streams](repair-admission.md)
 - [One health table, and writes around slow holders](health-table.md)
 
 ## Integrity and the release of space
