@@ -12,7 +12,7 @@ use clast_codec::{DecodePlan, Layout, Matrix, RankTracker, SlotSet};
 /// A global recovery would wait for the slowest of k disks, so it asks this many more.
 const SPARE_SLOT_COUNT: usize = 2;
 /// What any further run costs, beside its estimated wait: about one read of a hard disk.
-const RUN_COST: Duration = Duration::from_millis(15);
+pub const RUN_COST: Duration = Duration::from_millis(15);
 
 /// What one read knows about a slot, in descending order of preference.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,42 +64,6 @@ pub fn plan_read(
         let statuses: Vec<_> = statuses.iter().map(await_late).collect();
         plan_without_late_slots(layout, matrix, &statuses, symbols, &estimate_costs)
     })
-}
-
-/// Plans the read of `plan` without the unit row in `slot`, whose disk takes `delay` for a run.
-///
-/// One more request at a disk with the delay T holds up all of its requests by about T^2 / service
-/// time together. The *detour* is returned only if its further runs cost less by that measure, so it
-/// relieves a disk that is much busier than the others, and adds nothing to a general overload.
-pub fn plan_detour(
-    layout: Layout,
-    matrix: &Matrix,
-    statuses: &[SlotStatus],
-    plan: &ReadPlan,
-    (slot, delay): (usize, Duration),
-    costs: &[Duration],
-) -> Option<ReadPlan> {
-    let direct_symbols = plan.direct_slots.iter().map(|&(symbol, _)| symbol);
-    let decoded_symbols = plan
-        .decode_plan
-        .iter()
-        .flat_map(DecodePlan::symbols)
-        .copied();
-    let symbols = Vec::from_iter(direct_symbols.chain(decoded_symbols));
-    let mut statuses = statuses.to_vec();
-    statuses[slot] = SlotStatus::Failed;
-    let detour = plan_read(layout, matrix, &statuses, &symbols, || costs.to_vec())?;
-    let new_slots =
-        (detour.slots.iter().chain(&detour.spare_slots)).filter(|slot| !plan.slots.contains(slot));
-    let square = |delay: Duration| delay.as_secs_f64().powi(2);
-    let is_cheaper = new_slots
-        .clone()
-        .all(|&slot| statuses[slot] == SlotStatus::Available)
-        && new_slots
-            .map(|&slot| square(RUN_COST + costs[slot]))
-            .sum::<f64>()
-            < square(RUN_COST + delay);
-    is_cheaper.then_some(detour)
 }
 
 fn plan_without_late_slots(

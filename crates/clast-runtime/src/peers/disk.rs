@@ -58,6 +58,8 @@ pub(super) struct DiskRecord {
     /// Expires when the first trial read is due.
     pub fault: Option<Fault>,
     pub has_trial: bool,
+    /// When a read that a hedge had overtaken was last repeated.
+    pub repeat_time: Option<Instant>,
     last_report: Option<(Instant, Duration)>,
     /// The queue delay before `last_report`, or zero if that report was old by then.
     previous_delay: Duration,

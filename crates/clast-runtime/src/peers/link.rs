@@ -33,8 +33,12 @@ pub struct Transfer {
 
 impl Transfer {
     pub(super) fn is_long(&self) -> bool {
-        self.length >= MIN_LONG_LENGTH
+        is_long(self.length)
     }
+}
+
+pub(super) fn is_long(length: u64) -> bool {
+    length >= MIN_LONG_LENGTH
 }
 
 /// A moving mean on which a few slow nodes have little effect.
@@ -42,17 +46,26 @@ impl Transfer {
 pub(super) struct TypicalLatency(Option<(Duration, u64)>);
 
 impl TypicalLatency {
+    /// Returns the typical latency of a transfer of `length` bytes.
+    pub fn estimate_latency(&self, length: u64) -> Duration {
+        match self.0 {
+            Some((mean, mean_length)) if is_long(length) => {
+                mean.mul_f64((length as f64 / mean_length as f64).max(1.0))
+            }
+            _ => self.0.unwrap_or_default().0,
+        }
+    }
+
     /// Returns the typical latency for the length of `transfer`, and then includes it in the mean.
     pub fn record_transfer(&mut self, transfer: &Transfer) -> Duration {
-        let (mean, length) = (self.0).get_or_insert((transfer.network_time, transfer.length));
-        let typical = match transfer.is_long() {
-            true => mean.mul_f64((transfer.length as f64 / *length as f64).max(1.0)),
-            false => *mean,
-        };
+        let (mean, length) = *(self.0).get_or_insert((transfer.network_time, transfer.length));
+        let typical = self.estimate_latency(transfer.length);
         let bounded = transfer.network_time.min(2 * typical + OUTLIER_MARGIN);
         let count = TYPICAL_SAMPLE_COUNT;
-        *mean = (*mean * (count - 1) + bounded) / count;
-        *length = (*length * u64::from(count - 1) + transfer.length) / u64::from(count);
+        self.0 = Some((
+            (mean * (count - 1) + bounded) / count,
+            (length * u64::from(count - 1) + transfer.length) / u64::from(count),
+        ));
         typical
     }
 }
@@ -89,13 +102,24 @@ pub(super) struct Link {
 }
 
 impl Link {
+    /// Returns the time in which a transfer of `length` bytes has no lag, if other nodes take `typical_time`.
+    pub fn compute_allowed_time(&self, length: u64, typical_time: Duration) -> Duration {
+        let round_trip_count = if is_long(length) {
+            LONG_ROUND_TRIP_COUNT
+        } else {
+            1
+        };
+        round_trip_count * self.min_delay.unwrap_or_default() + 2 * typical_time
+    }
+
     /// Returns the lag of `transfer`, if other nodes take `typical_time` for one like it.
     pub fn compute_lag(&self, transfer: &Transfer, typical_time: Duration) -> Duration {
-        let distance = match transfer.is_long() {
-            true => LONG_ROUND_TRIP_COUNT * self.min_delay.unwrap_or_default(),
-            false => self.min_delay.unwrap_or(transfer.network_time),
-        };
-        (transfer.network_time).saturating_sub(distance + 2 * typical_time)
+        // The first short transfer defines the distance.
+        if self.min_delay.is_none() && !transfer.is_long() {
+            return Duration::ZERO;
+        }
+        (transfer.network_time)
+            .saturating_sub(self.compute_allowed_time(transfer.length, typical_time))
     }
 
     /// Records `transfer`, and returns the lag that it shares with most recent ones of its class.

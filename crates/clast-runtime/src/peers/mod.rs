@@ -1,7 +1,7 @@
 //! This gateway's own record of the health and load of each site, node and disk, shared by reads,
 //! writes, repair and status.
 //!
-//! It reacts within a fifth of a second, where the committed node table takes several seconds. It
+//! It reacts within a tenth of a second, where the committed node table takes several seconds. It
 //! only orders choices: a suspect is still asked when nothing else suffices, and is no reason to
 //! repair anything (I11).
 //!
@@ -11,6 +11,7 @@
 mod congestion;
 mod disk;
 mod fault;
+mod forecast;
 mod link;
 mod prober;
 mod survey;
@@ -27,12 +28,12 @@ use clast_planner::{Generation, Node, NodeId, Topology};
 use clast_protocol::IoReport;
 use clast_rpc::Client;
 use parking_lot::RwLock;
-use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use self::disk::DiskKey;
 pub use self::disk::DiskLoad;
 pub use self::fault::Role;
+pub use self::forecast::{Forecast, MAX_SILENCE, PendingRead};
 use self::link::Transfer;
 pub use self::survey::{SlowComponent, SlowReport};
 pub use self::table::{AppendResponse, SILENCE_THRESHOLD};
@@ -41,6 +42,8 @@ use crate::cluster::{ClusterHandle, get_peer};
 use crate::worker::TaskGroup;
 
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The interval at which a long operation has its node probed.
+const POLL_INTERVAL: Duration = Duration::from_millis(70);
 
 /// What this gateway has observed about the nodes. Clones share it.
 #[derive(Clone)]
@@ -51,7 +54,6 @@ struct Shared {
     watcher: ClusterWatcher,
     tasks: TaskGroup,
     table: RwLock<HealthTable>,
-    new_suspect: Notify,
 }
 
 /// Counts a read as open until it is dropped.
@@ -119,13 +121,22 @@ impl PeerHealth {
             watcher: cluster.watcher.clone(),
             tasks,
             table: RwLock::new(table),
-            new_suspect: Notify::new(),
         }))
     }
 
     /// Returns whether `node` is unreachable or slow, or the disk with its `file` is stuck.
     pub fn is_suspect(&self, node: NodeId, file: Generation) -> bool {
         self.0.table.read().is_suspect(node, file, Instant::now())
+    }
+
+    /// Predicts the `pending` read of `file` from `node`, or a new one.
+    pub fn forecast_read(
+        &self,
+        node: NodeId,
+        file: Generation,
+        pending: Option<PendingRead>,
+    ) -> Forecast {
+        (self.0.table.read()).forecast_read(node, file, pending, Instant::now())
     }
 
     /// Returns whether `node` has only one disk, whose reads hang, are very slow or are all refused.
@@ -166,16 +177,9 @@ impl PeerHealth {
 
     /// Completes when `node` is unreachable, and never while it is only busy. Waiters share probes.
     pub async fn wait_until_suspect(&self, node: &Node) {
-        let mut probe_time = Instant::now() + SILENCE_THRESHOLD;
-        loop {
-            let new_suspect = self.0.new_suspect.notified();
-            if self.get_suspect_duration(node.id).is_some() {
-                return;
-            }
-            if timeout_at(probe_time, new_suspect).await.is_err() {
-                self.probe_if_silent(node);
-                probe_time = Instant::now() + SILENCE_THRESHOLD;
-            }
+        while self.get_suspect_duration(node.id).is_none() {
+            sleep(POLL_INTERVAL).await;
+            self.probe_if_silent(node);
         }
     }
 

@@ -14,7 +14,7 @@ use super::{PeerHealth, Transfer};
 use crate::cluster::get_peer;
 
 /// Lets a gateway that was itself paused read the answers that arrived meanwhile.
-const GRACE_PERIOD: Duration = Duration::from_millis(20);
+const GRACE_PERIOD: Duration = Duration::from_millis(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -38,6 +38,32 @@ impl PeerHealth {
         if needs_probe {
             self.start_probing(node);
         }
+    }
+
+    /// Repeats `read`, which a hedge has overtaken and cancelled. If it fails or is late again, does
+    /// the same as [`Self::record_stuck_read`].
+    pub fn record_overtaken_read(
+        &self,
+        node: &Node,
+        read: Read,
+        follow_up: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let (health, node) = (self.clone(), node.clone());
+        self.0.tasks.spawn(async move {
+            let request = health.open_request(&node, read.slot_file.generation);
+            let (table, peer) = (&health.0.table, get_peer(&node));
+            let Some(timeout) = table
+                .write()
+                .start_repeat(node.id, request.disk, Instant::now())
+            else {
+                return;
+            };
+            match (health.0.rpc.call(&peer, &read, Payload::empty(), timeout)).await {
+                Ok((report, _)) => drop(request.record_response(report, read.length)),
+                Err(CallError::Remote(SlotError::Overloaded { .. })) => {}
+                Err(_) => health.record_stuck_read(&node, read, follow_up),
+            }
+        });
     }
 
     /// Makes the disk of `trial` suspect because its reads hang, are very slow or are all refused,
@@ -161,11 +187,7 @@ impl PeerHealth {
 
     /// Starts an outage of `node`, and the probes that end it.
     pub(super) fn start_outage(&self, node: &Node, is_silent: bool, start_time: Instant) {
-        let now = Instant::now();
-        let is_new_suspect = (self.0.table.write()).start_outage(node, is_silent, start_time, now);
-        if is_new_suspect {
-            self.0.new_suspect.notify_waiters();
-        }
+        (self.0.table.write()).start_outage(node, is_silent, start_time, Instant::now());
         self.start_probing(node);
     }
 }

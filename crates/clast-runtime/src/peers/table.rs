@@ -11,17 +11,22 @@ use tokio::time::Instant;
 use super::congestion::CongestionMeter;
 use super::disk::{DiskKey, DiskLoad, DiskRecord};
 use super::fault::{Fault, Role};
-use super::link::{LATE_LAG, Link, Transfer, TypicalLatency};
+use super::forecast::SilenceMeter;
+use super::link::{LATE_LAG, Link, Transfer, TypicalLatency, is_long};
 use super::transfers::TransferMonitor;
 
 /// A node that is awaited, and has answered nothing for this long, gets a probe.
-pub const SILENCE_THRESHOLD: Duration = Duration::from_millis(70);
-/// A node is silent if a probe takes this long, and twice as long as the previous one and as
-/// the congestion delay.
-const MIN_SUSPICION_TIMEOUT: Duration = Duration::from_millis(110);
+pub const SILENCE_THRESHOLD: Duration = Duration::from_millis(30);
+/// A node is silent if a probe takes this long, twice as long as its recent ones, and as long as the
+/// congestion delay.
+const MIN_SUSPICION_TIMEOUT: Duration = Duration::from_millis(60);
+/// Stands for the recent probes of a node that has answered none, which need a connection first.
+const INITIAL_PROBE_LATENCY: Duration = Duration::from_millis(100);
 const MAX_SUSPICION_TIMEOUT: Duration = Duration::from_millis(1800);
 /// If more than one in this many nodes are silent or slow at once, this gateway is probably the slow one.
 const NODES_PER_AVOIDED_NODE: usize = 5;
+/// If half as many again are silent, timeouts condemn no node, link or disk for this long.
+const MASS_SILENCE_DURATION: Duration = Duration::from_secs(3);
 /// Disks rarely hang together, and each avoided one adds load to the others.
 const DISKS_PER_STUCK_DISK: usize = 30;
 const MIN_STUCK_LIMIT: usize = 2;
@@ -94,6 +99,7 @@ pub(super) struct HealthTable {
     pub nodes: HashMap<NodeId, NodeRecord>,
     pub slow_sites: BTreeMap<SiteId, Fault>,
     slow_node_count: usize,
+    mass_silence_time: Option<Instant>,
     disks_by_file: Cache<(NodeId, Generation), DiskKey>,
     /// The median of the nodes. A mean of the probes would mostly have late ones, which are repeated.
     pub typical_probe_latency: Duration,
@@ -101,6 +107,7 @@ pub(super) struct HealthTable {
     typical_latencies: [TypicalLatency; 2],
     append_tail: Option<(Instant, Duration)>,
     pub congestion: CongestionMeter,
+    pub silences: SilenceMeter,
     pub transfers: TransferMonitor,
 }
 
@@ -123,11 +130,13 @@ impl HealthTable {
             nodes: HashMap::new(),
             slow_sites: BTreeMap::new(),
             slow_node_count: 0,
+            mass_silence_time: None,
             disks_by_file: Cache::new(FILE_CACHE_CAPACITY),
             typical_probe_latency: Duration::ZERO,
             typical_latencies: Default::default(),
             append_tail: None,
             congestion: CongestionMeter::default(),
+            silences: SilenceMeter::default(),
             transfers: TransferMonitor::default(),
         }
     }
@@ -145,6 +154,11 @@ impl HealthTable {
 
     fn get_avoidance_limit(&self) -> usize {
         (self.node_count / NODES_PER_AVOIDED_NODE).max(self.tolerance + 1)
+    }
+
+    /// Returns whether so many nodes have just been silent that this gateway or its network is at fault.
+    pub fn has_mass_silence(&self, now: Instant) -> bool {
+        (self.mass_silence_time).is_some_and(|time| now - time < MASS_SILENCE_DURATION)
     }
 
     // Reachability.
@@ -165,24 +179,31 @@ impl HealthTable {
     /// Returns when a probe that was sent at `start_time` shows that `node` is silent.
     pub fn get_silence_deadline(&self, node: NodeId, start_time: Instant, now: Instant) -> Instant {
         let record = self.nodes.get(&node);
-        let probe_latency = record.map_or(Duration::ZERO, |record| record.probe_latency);
-        let duration = (2 * probe_latency.max(self.congestion.get_delay(now)))
+        // After a pause, the last probe alone would hide the next pause.
+        let probe_latency = record
+            .map(|record| (record.link.estimate_delay(now)).unwrap_or(record.probe_latency))
+            .filter(|latency| !latency.is_zero());
+        let duration = (2 * probe_latency.unwrap_or(INITIAL_PROBE_LATENCY))
+            .max(self.congestion.get_delay(now))
             .clamp(MIN_SUSPICION_TIMEOUT, MAX_SUSPICION_TIMEOUT);
         let answer_time = record.and_then(|record| record.last_answer_time);
         answer_time.unwrap_or(start_time).max(start_time) + duration
     }
 
     /// Records that a request of `start_time` is unanswered, or has failed unless `is_silent`.
-    /// Returns whether that makes `node` suspect.
     pub fn start_outage(
         &mut self,
         node: &Node,
         is_silent: bool,
         start_time: Instant,
         now: Instant,
-    ) -> bool {
+    ) {
         let outages = self.nodes.values().filter_map(|record| record.outage);
-        let suspects = outages.filter(|outage| outage.is_silent && outage.suspicion_time.is_some());
+        let silences = outages.filter(|outage| outage.is_silent);
+        if 2 * silences.clone().count() >= 3 * self.get_avoidance_limit() {
+            self.mass_silence_time = Some(now);
+        }
+        let suspects = silences.filter(|outage| outage.suspicion_time.is_some());
         let may_suspect = !is_silent || suspects.count() < self.get_avoidance_limit();
         let outage = self.get_record_mut(node).outage.get_or_insert(Outage {
             start_time,
@@ -191,11 +212,9 @@ impl HealthTable {
             has_failed_probe: false,
         });
         outage.is_silent &= is_silent;
-        let is_new_suspect = may_suspect && outage.suspicion_time.is_none();
-        if is_new_suspect {
-            outage.suspicion_time = Some(now);
+        if may_suspect {
+            outage.suspicion_time.get_or_insert(now);
         }
-        is_new_suspect
     }
 
     pub fn record_failed_probe(&mut self, node: &Node) {
@@ -215,6 +234,11 @@ impl HealthTable {
             network_time: now - start_time,
             length: 0,
         };
+        if let Some(outage) = record.outage.filter(|outage| outage.is_silent)
+            && let Some(suspicion_time) = outage.suspicion_time
+        {
+            self.silences.record_silence(now - suspicion_time, now);
+        }
         self.end_outage(node);
         self.record_transfer(node, transfer, self.typical_probe_latency, now);
     }
@@ -250,6 +274,15 @@ impl HealthTable {
         self.record_transfer(node, transfer, typical_time, now)
     }
 
+    /// Returns the network time in which a response of `length` bytes from `node` has no lag.
+    pub fn estimate_link_time(&self, node: NodeId, length: u64) -> Duration {
+        let typical_time =
+            self.typical_latencies[usize::from(is_long(length))].estimate_latency(length);
+        (self.nodes.get(&node)).map_or(2 * typical_time, |record| {
+            record.link.compute_allowed_time(length, typical_time)
+        })
+    }
+
     fn record_transfer(
         &mut self,
         node: &Node,
@@ -260,7 +293,7 @@ impl HealthTable {
         let link = &mut self.get_record_mut(node).link;
         let lag = link.compute_lag(&transfer, typical_time);
         let lasting_lag = link.record_transfer(transfer, lag, now);
-        if lasting_lag >= SLOW_LAG {
+        if lasting_lag >= SLOW_LAG && !self.has_mass_silence(now) {
             self.mark_slow_link(node, lasting_lag, now);
         }
         lag
@@ -338,11 +371,14 @@ impl HealthTable {
 
     /// Returns whether `node` is unreachable or slow, or the disk with its `file` is stuck.
     pub fn is_suspect(&self, node: NodeId, file: Generation, now: Instant) -> bool {
+        self.get_suspect_duration(node, now).is_some() || self.is_avoided(node, file, now)
+    }
+
+    /// Returns whether `node` is slow, or the disk with its `file` is stuck.
+    pub fn is_avoided(&self, node: NodeId, file: Generation, now: Instant) -> bool {
         self.nodes.get(&node).is_some_and(|record| {
             let disk = record.disks.get(&self.find_disk_key(node, record, file));
-            (record.outage).is_some_and(|outage| outage.suspicion_time.is_some())
-                || self.is_link_avoided(record, now)
-                || disk.is_some_and(|disk| disk.stuck_time.is_some())
+            self.is_link_avoided(record, now) || disk.is_some_and(|disk| disk.stuck_time.is_some())
         })
     }
 
@@ -402,6 +438,21 @@ impl HealthTable {
         now - *disk.refusal_start_time.get_or_insert(now)
     }
 
+    /// Returns the timeout for repeating a read that a hedge has overtaken, unless the disk has had
+    /// such a request within that time.
+    pub fn start_repeat(&mut self, node: NodeId, key: DiskKey, now: Instant) -> Option<Duration> {
+        let timeout = self.get_trial_limit(now);
+        let disk = self.get_disk_mut(node, key);
+        let is_due = !disk.has_trial && disk.repeat_time.is_none_or(|time| now >= time + timeout);
+        is_due.then(|| disk.repeat_time = Some(now))?;
+        Some(timeout)
+    }
+
+    /// Returns the time in which a working disk answers a read.
+    fn get_trial_limit(&self, now: Instant) -> Duration {
+        TRIAL_INTERVAL + 3 * self.congestion.get_delay(now)
+    }
+
     /// Makes the disk with `file` stuck, unless too many are. Returns the disk and the time of its
     /// trial read, or `None` if it already has one, or if congestion explains the read.
     pub fn start_trial(
@@ -413,7 +464,8 @@ impl HealthTable {
         let key = self.get_disk_key(node, file);
         let limit = (self.disk_count / DISKS_PER_STUCK_DISK).max(MIN_STUCK_LIMIT);
         let disks = self.nodes.values().flat_map(|record| record.disks.values());
-        let is_within_limit = disks.filter(|disk| disk.stuck_time.is_some()).count() < limit;
+        let is_within_limit = disks.filter(|disk| disk.stuck_time.is_some()).count() < limit
+            && !self.has_mass_silence(now);
         if !is_within_limit && self.congestion.get_delay(now) >= LATE_LAG {
             return None;
         }
@@ -440,7 +492,7 @@ impl HealthTable {
             self.mark_slow_link(node, lag, now);
         }
         let latency = now - transfer.start_time;
-        latency.saturating_sub(lag) <= TRIAL_INTERVAL + 3 * self.congestion.get_delay(now)
+        latency.saturating_sub(lag) <= self.get_trial_limit(now)
     }
 
     pub fn is_stuck(&self, node: NodeId, key: DiskKey) -> bool {

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::link::Transfer;
 use super::table::HealthTable;
-use super::{AppendResponse, Role, SlowComponent};
+use super::{AppendResponse, Forecast, PendingRead, Role, SlowComponent};
 
 const FILE: Generation = Generation(1);
 const RUN_LENGTH: u64 = 1 << 20;
@@ -153,6 +153,95 @@ fn pause_busy_gateway_and_long_link_make_nothing_slow() {
     fixture.run_surveys(60, |id| if id < 10 { 700 } else { 30 });
     (0..5).for_each(|_| fixture.append_runs(|id| if id < 10 { 2800 } else { 50 }));
     assert_eq!(fixture.list_slow_components(), []);
+}
+
+#[test]
+fn read_is_late_beyond_twice_what_its_disk_and_its_link_predict() {
+    let mut fixture = Fixture::new();
+    fixture.read_runs(0..60, 40);
+    let forecast = |fixture: &Fixture, age_ms, length| {
+        let pending = PendingRead {
+            age: from_ms(age_ms),
+            length,
+        };
+        (fixture.table).forecast_read(NodeId(1), FILE, Some(pending), fixture.now)
+    };
+    // Four round trips, twice the typical transfer, and twice the service time.
+    let idle_ms = 4 * 30 + 2 * 40 + 2 * 12;
+    assert_eq!(
+        forecast(&fixture, idle_ms, RUN_LENGTH),
+        Forecast::Delayed(from_ms(0))
+    );
+    assert_eq!(
+        forecast(&fixture, idle_ms + 90, RUN_LENGTH),
+        Forecast::Delayed(from_ms(90))
+    );
+    assert_eq!(
+        forecast(&fixture, idle_ms + 90, 2 * RUN_LENGTH),
+        Forecast::Delayed(from_ms(10))
+    );
+    let report = IoReport {
+        queue_delay: from_ms(300),
+        service_time: from_ms(12),
+        disk: None,
+    };
+    (fixture.table).record_read(
+        &fixture.get_node(1),
+        FILE,
+        report,
+        from_ms(352),
+        fixture.now,
+    );
+    assert_eq!(
+        forecast(&fixture, idle_ms + 690, RUN_LENGTH),
+        Forecast::Delayed(from_ms(90))
+    );
+}
+
+#[test]
+fn silence_is_noticed_in_two_round_trips_even_after_a_pause_and_confirmed_in_a_second() {
+    let mut fixture = Fixture::new();
+    fixture.run_surveys(30, |_| 30);
+    let (node, table) = (fixture.get_node(1), &mut fixture.table);
+    let now = fixture.now + from_ms(900);
+    table.record_probe(&node, fixture.now, now);
+    assert_eq!(
+        table.get_silence_deadline(node.id, now, now),
+        now + from_ms(60)
+    );
+    table.start_outage(&node, true, now, now);
+    for (age_ms, expected) in [
+        (999, Forecast::Silent(from_ms(1000))),
+        (1000, Forecast::Lost),
+    ] {
+        assert_eq!(
+            table.forecast_read(node.id, FILE, None, now + from_ms(age_ms)),
+            expected
+        );
+    }
+    table.start_outage(&node, false, now, now);
+    assert_eq!(
+        table.forecast_read(node.id, FILE, None, now),
+        Forecast::Lost
+    );
+}
+
+#[test]
+fn silence_is_expected_to_last_as_long_as_recent_ones_or_as_long_again() {
+    let mut fixture = Fixture::new();
+    for id in 0..50 {
+        let (node, now) = (fixture.get_node(id), fixture.now);
+        fixture.table.start_outage(&node, true, now, now);
+        fixture.now += from_ms(20);
+        fixture.table.record_probe(&node, now, fixture.now);
+    }
+    for (delay_ms, age_ms, expected_ms) in [(0, 0, 21), (0, 300, 300), (10_000, 0, 1000)] {
+        let (node, now) = (fixture.get_node(55), fixture.now + from_ms(delay_ms));
+        fixture.table.start_outage(&node, true, now, now);
+        let forecast = (fixture.table).forecast_read(node.id, FILE, None, now + from_ms(age_ms));
+        assert_eq!(forecast.get_delay().as_millis(), expected_ms);
+        fixture.table.end_outage(&node);
+    }
 }
 
 #[test]
@@ -308,6 +397,22 @@ fn silence_makes_at_most_a_fifth_of_the_nodes_suspect() {
         (fixture.table).start_outage(&fixture.get_node(id), id != 29, fixture.now, fixture.now);
     }
     assert_eq!(fixture.list_suspects(), Vec::from_iter((0..12).chain([29])));
+}
+
+#[test]
+fn silent_site_is_lost_and_a_mass_silence_condemns_nothing() {
+    for (silent_count, is_condemned) in [(10, true), (40, false)] {
+        let mut fixture = Fixture::new();
+        for id in 0..silent_count {
+            (fixture.table).start_outage(&fixture.get_node(id), true, fixture.now, fixture.now);
+        }
+        (0..3).for_each(|_| fixture.append_runs(|id| if id == 47 { 800 } else { 50 }));
+        (fixture.table).start_trial(&fixture.get_node(58), FILE, fixture.now);
+        for id in [0, 47, 58] {
+            let forecast = (fixture.table).forecast_read(NodeId(id), FILE, None, fixture.now);
+            assert_eq!(forecast == Forecast::Lost, is_condemned, "node {id}");
+        }
+    }
 }
 
 #[test]

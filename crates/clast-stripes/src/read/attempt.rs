@@ -1,29 +1,23 @@
 //! One attempt to fetch the symbols of a window: requests runs, and replans until they suffice.
 //!
-//! A failed or corrupt slot is replaced at once, and so is one whose holder turns out to be
-//! unreachable. A holder that is overloaded, or much busier than the others, is replaced only within the
-//! budget of hedges. A hedge cancels nothing: the attempt ends as soon as the records that have arrived
-//! determine the symbols.
+//! A failed or corrupt slot is replaced at once. Any other is replaced by the rule in `hedge`. The
+//! attempt ends as soon as the records that have arrived determine the symbols, which cancels the losers.
 
-use std::{ops::Range, time::Duration};
+use std::ops::Range;
 
-use clast_planner::read::{ReadPlan, SlotStatus, plan_detour, plan_read};
+use clast_planner::read::{ReadPlan, SlotStatus, plan_read};
 use clast_protocol::record::Record;
+use clast_runtime::peers::{Forecast, MAX_SILENCE, SILENCE_THRESHOLD};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tokio::time::sleep;
+use tokio::time::{Instant, timeout_at};
 
 use super::budget::{MemoryReservation, RecoveryBudget};
 use super::fragments::{DecodeMismatch, FragmentSet};
-use super::holders::{Holders, Lateness, RequestError, RequestResult, Trigger};
+use super::hedge::{PendingRequests, RequestId, is_hedge_cheaper, is_late, is_timeout_near};
+use super::holders::{Holders, RequestError, RequestResult, SumRequest, SumResponse, Trigger};
 use super::metrics::{FetchCause, ReadMetrics};
-use super::recoded::{SumEvent, SumSet};
+use super::recoded::SumSet;
 use super::window::{IndexSet, SymbolMap, Window, collect_indices, get_index_range, iter_indices};
-
-/// The delay after which a hedge that exceeded a budget is tried again.
-const HEDGE_RETRY_DELAY: Duration = Duration::from_millis(100);
-
-/// A shorter queue does not justify the traffic of a detour, however idle the other disks are.
-const MIN_DETOUR_DELAY: Duration = Duration::from_millis(80);
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum AttemptError {
@@ -57,12 +51,21 @@ pub(super) enum ReadOrigin {
     Internal,
 }
 
-enum Event<'a> {
-    Response(usize, Range<usize>, RequestResult),
-    /// Contains the future of the response.
-    Late(usize, Lateness, BoxFuture<'a, Event<'a>>),
-    Sum(SumEvent<'a>),
-    HedgeRetry,
+enum Response {
+    Run(usize, Range<usize>, RequestResult),
+    /// Contains the index of the request.
+    Sum(usize, SumResponse),
+}
+
+/// The requests that a plan adds to the earlier ones.
+struct NewRequests {
+    plan: ReadPlan,
+    runs: Vec<(usize, Range<usize>)>,
+    sums: Vec<SumRequest>,
+    /// The slots that `runs` and `sums` read.
+    slots: IndexSet,
+    /// The recovery memory of the attempt, once they are sent.
+    extra_bytes: usize,
 }
 
 pub(super) struct Attempt<'a, H> {
@@ -74,12 +77,15 @@ pub(super) struct Attempt<'a, H> {
     statuses: Vec<SlotStatus>,
     /// For each slot, the chunks whose records have been requested.
     requested_chunks: Vec<IndexSet>,
+    pending: PendingRequests,
+    /// Hedged runs that have not arrived, although their nodes answer probes.
     overdue_slots: IndexSet,
     /// These have the status `Failed`, but are no evidence of a loss (I11).
     overloaded_slots: IndexSet,
+    has_overload_hedge: bool,
     /// The fewest records from which any plan so far decodes a symbol.
     min_input_count: usize,
-    events: FuturesUnordered<BoxFuture<'a, Event<'a>>>,
+    responses: FuturesUnordered<BoxFuture<'a, Response>>,
     fragments: FragmentSet<'a>,
     sums: SumSet<'a, H>,
     memory: MemoryReservation<'a>,
@@ -102,10 +108,12 @@ impl<'a, H: Holders> Attempt<'a, H> {
             metrics,
             statuses: vec![SlotStatus::Available; slot_count],
             requested_chunks: vec![0; slot_count],
+            pending: PendingRequests::default(),
             overdue_slots: 0,
             overloaded_slots: 0,
+            has_overload_hedge: false,
             min_input_count: usize::MAX,
-            events: FuturesUnordered::new(),
+            responses: FuturesUnordered::new(),
             fragments: FragmentSet::new(window, holders.get_matrix()),
             sums: SumSet::new(holders, window),
             memory: MemoryReservation::new(budget),
@@ -119,63 +127,123 @@ impl<'a, H: Holders> Attempt<'a, H> {
             if let Some(trigger) = trigger {
                 self.start_plan(trigger).await?;
             }
-            let event = self.events.next().await;
-            trigger = self.handle_event(event.ok_or_else(|| self.build_rank_error())?);
+            trigger = match self.wait_for_response().await? {
+                Response::Run(slot, chunks, result) => self.handle_response(slot, chunks, result),
+                Response::Sum(index, response) => {
+                    self.pending.remove_request(RequestId::Sum(index));
+                    let (statuses, fragments) = (&mut self.statuses, &mut self.fragments);
+                    (self.sums).handle_response(index, response, statuses, fragments)
+                }
+            };
             if self.decode_symbols()? {
                 trigger = Some(Trigger::Failure);
             }
         }
-        iter_indices(self.overdue_slots).for_each(|slot| self.holders.report_stuck_slot(slot));
+        iter_indices(self.overdue_slots).for_each(|slot| self.holders.report_overtaken_run(slot));
         self.metrics
             .decoded_symbols
             .inc_by(self.fragments.decoded_count);
         Ok(self.fragments.into_symbols())
     }
 
-    /// Returns the reason for a new plan, if there is one.
-    fn handle_event(&mut self, event: Event<'a>) -> Option<Trigger> {
-        match event {
-            Event::Response(slot, chunks, result) => self.handle_response(slot, chunks, result),
-            Event::Late(slot, lateness, response) => {
-                self.events.push(response);
-                if self.statuses[slot] == SlotStatus::Failed {
-                    return None;
-                }
-                self.statuses[slot] = SlotStatus::Late;
-                if lateness == Lateness::Overdue {
-                    self.overdue_slots |= 1 << slot;
-                }
-                Some(Trigger::Late)
+    /// Returns the next response, and hedges the requests that become late meanwhile.
+    async fn wait_for_response(&mut self) -> Result<Response, AttemptError> {
+        while let Some(check_time) = self.pending.get_check_time() {
+            if let Ok(response) = timeout_at(check_time, self.responses.next()).await {
+                return response.ok_or_else(|| self.build_rank_error());
             }
-            Event::Sum(SumEvent::Response(index, response)) => {
-                let (statuses, fragments) = (&mut self.statuses, &mut self.fragments);
-                (self.sums).handle_response(index, response, statuses, fragments)
-            }
-            Event::Sum(SumEvent::Overdue(index, response)) => {
-                self.events.push(response.map(Event::Sum).boxed());
-                self.sums.mark_overdue(index);
-                Some(Trigger::Late)
-            }
-            Event::HedgeRetry => {
-                // A late source of a sum has no open request whose response would clear its status.
-                for (slot, status) in self.statuses.iter_mut().enumerate() {
-                    if (*status, self.requested_chunks[slot]) == (SlotStatus::Late, 0)
-                        && self.holders.assess_slot(slot) == SlotStatus::Available
-                    {
-                        *status = SlotStatus::Available;
-                    }
+            self.mark_late_requests();
+            let forecasts = self.pending.list_late_forecasts();
+            if !forecasts.is_empty() {
+                let requests = self.plan_requests()?;
+                if self.pay_for_hedge(&requests, 0, &forecasts).await? {
+                    self.overdue_slots |= self.pending.remove_hedged_requests();
+                    self.send_requests(requests, Trigger::Late);
                 }
-                Some(Trigger::Late)
             }
         }
+        (self.responses.next().await).ok_or_else(|| self.build_rank_error())
     }
 
+    /// Updates the forecasts of the pending requests, and keeps later plans from relying on late ones.
+    fn mark_late_requests(&mut self) {
+        let (holders, now) = (self.holders, Instant::now());
+        for request in &mut self.pending.requests {
+            let age = now - request.start_time;
+            let forecasts = iter_indices(request.slots).map(|slot| {
+                if age >= SILENCE_THRESHOLD {
+                    holders.probe_holder(slot);
+                }
+                (slot, holders.forecast_run(slot, Some(age)))
+            });
+            // A sum waits for its slowest source, so it is late only if it would be late for each.
+            let decisive = forecasts.min_by_key(|&(_, forecast)| match forecast {
+                Forecast::Lost => (0, None),
+                Forecast::Silent(_) => (1, None),
+                Forecast::Delayed(delay) => (2, Some(delay)),
+            });
+            let (slot, forecast) = decisive.expect("a request reads a slot");
+            if request.forecast.is_none() {
+                if !is_late(forecast) {
+                    continue;
+                }
+                let is_slot_late = match request.id {
+                    RequestId::Run { .. } => true,
+                    RequestId::Sum(index) => {
+                        let is_suspect = !matches!(forecast, Forecast::Delayed(_));
+                        self.sums.mark_overdue(index, is_suspect);
+                        // A plain request for the slot has a forecast of its own.
+                        is_suspect && self.statuses[slot] != SlotStatus::Requested
+                    }
+                };
+                if is_slot_late {
+                    self.statuses[slot] = self.statuses[slot].max(SlotStatus::Late);
+                }
+            }
+            request.forecast = Some(forecast);
+        }
+        self.pending.schedule_check(now);
+    }
+
+    /// Returns whether `requests` may replace runs with `forecasts`, and if so spends the budgets.
+    /// The `free_slots` would be read in any case.
+    async fn pay_for_hedge(
+        &mut self,
+        requests: &NewRequests,
+        free_slots: IndexSet,
+        forecasts: &[Forecast],
+    ) -> Result<bool, AttemptError> {
+        if forecasts.iter().all(|&forecast| forecast == Forecast::Lost) {
+            return self.reserve_memory(requests).await.map(|()| true);
+        }
+        let delays = forecasts.iter().map(|forecast| forecast.get_delay());
+        let delay = delays.max().unwrap_or_default();
+        let (slots, costs) = (requests.slots & !free_slots, self.holders.estimate_costs());
+        let get_cost = |slot| match self.statuses[slot] {
+            SlotStatus::Suspect => MAX_SILENCE,
+            _ => costs[slot],
+        };
+        let is_justified = is_hedge_cheaper(delay, iter_indices(slots).map(get_cost))
+            || is_timeout_near(delay, self.holders.get_progress_time(), Instant::now());
+        Ok(is_justified
+            && (self.memory)
+                .try_reserve_for_hedge(requests.extra_bytes, slots.count_ones() as usize))
+    }
+
+    async fn reserve_memory(&mut self, requests: &NewRequests) -> Result<(), AttemptError> {
+        let is_reserved = self.memory.reserve_bytes(requests.extra_bytes).await;
+        is_reserved.then_some(()).ok_or(AttemptError::Overloaded)
+    }
+
+    /// Returns the reason for a new plan, if there is one.
     fn handle_response(
         &mut self,
         slot: usize,
         chunks: Range<usize>,
         result: RequestResult,
     ) -> Option<Trigger> {
+        let first_chunk = chunks.start;
+        (self.pending).remove_request(RequestId::Run { slot, first_chunk });
         self.overdue_slots &= !(1 << slot);
         if self.statuses[slot] == SlotStatus::Late {
             self.statuses[slot] = SlotStatus::Requested;
@@ -237,68 +305,89 @@ impl<'a, H: Holders> Attempt<'a, H> {
 
     /// Plans for the current statuses, and requests the records that have not been requested yet.
     async fn start_plan(&mut self, mut trigger: Trigger) -> Result<(), AttemptError> {
-        let mut plan = self.find_plan()?;
+        let (holders, mut requests) = (self.holders, self.plan_requests()?);
         if (trigger, self.origin) == (Trigger::Start, ReadOrigin::NewRequest) {
-            let holders = self.holders;
-            while let Some(&slot) = plan.slots.iter().find(|&&slot| holders.is_backlogged(slot)) {
+            while let Some(slot) =
+                iter_indices(requests.slots).find(|&slot| holders.is_backlogged(slot))
+            {
                 self.mark_overloaded(slot);
                 if holders.is_congested() {
                     return Err(AttemptError::Overloaded);
                 }
-                (trigger, plan) = (Trigger::Overload, self.find_plan()?);
+                (trigger, requests) = (Trigger::Overload, self.plan_requests()?);
             }
         }
-        if trigger == Trigger::Start
-            && let Some(detour) = self.find_detour(&plan)
-        {
-            (trigger, plan) = (Trigger::Detour, detour);
-        }
-        let sum_requests = (self.sums).plan_requests(&mut plan, &self.statuses, &self.fragments);
-        let mut runs = self.list_new_runs(&plan);
-        let run_count = runs.len();
-        runs.retain(|(slot, _)| {
-            !(sum_requests.iter()).any(|request| request.sums.slots.contains(slot))
-        });
-        if trigger == Trigger::Overload
-            && run_count > 0
-            && (self.holders.is_congested() || !self.budget.try_spend_hedges(run_count))
-        {
-            return Err(AttemptError::Overloaded);
-        }
-        let extra_bytes =
-            self.compute_extra_memory(&plan, &runs) + self.sums.compute_memory(&sum_requests);
-        if trigger == Trigger::Late && self.has_unconfirmed_outage() {
-            if !(self.budget.try_spend_hedges(run_count) && self.memory.try_reserve(extra_bytes)) {
-                self.events
-                    .push(sleep(HEDGE_RETRY_DELAY).map(|()| Event::HedgeRetry).boxed());
-                return Ok(());
+        if trigger == Trigger::Start {
+            self.budget
+                .record_direct_runs(requests.plan.direct_slots.len());
+            if let Some(detour) = self.find_detour(&requests).await? {
+                (trigger, requests) = (Trigger::Detour, detour);
             }
-        } else if !self.memory.reserve_bytes(extra_bytes).await {
-            return Err(AttemptError::Overloaded);
         }
-        for request in sum_requests {
-            for &slot in &request.sums.slots {
-                let cause = self.get_cause(trigger, &plan, slot);
-                self.metrics.count_run(cause, request.chunks.len());
-                self.metrics.recoded_runs.inc();
+        let run_count = requests.slots.count_ones() as usize;
+        if trigger == Trigger::Overload && run_count > 0 {
+            // To refuse a recovery that has begun would waste its runs.
+            let has_begun = std::mem::replace(&mut self.has_overload_hedge, true);
+            if holders.is_congested() || !self.budget.try_spend_hedges(run_count, has_begun) {
+                return Err(AttemptError::Overloaded);
             }
-            let event = self.sums.send_request(request);
-            self.events.push(event.map(Event::Sum).boxed());
         }
-        if matches!(trigger, Trigger::Start | Trigger::Detour) {
-            self.budget.record_direct_runs(plan.direct_slots.len());
-        }
-        for (slot, chunks) in runs {
-            self.send_request(slot, chunks, self.get_cause(trigger, &plan, slot));
-        }
+        self.reserve_memory(&requests).await?;
+        self.send_requests(requests, trigger);
         Ok(())
     }
 
-    fn has_unconfirmed_outage(&self) -> bool {
-        let is_unconfirmed = |slot: usize| {
-            self.statuses[slot] == SlotStatus::Late && !self.holders.is_outage_confirmed(slot)
+    fn plan_requests(&mut self) -> Result<NewRequests, AttemptError> {
+        let mut plan = self.find_plan()?;
+        let sums = (self.sums).plan_requests(&mut plan, &self.statuses, &self.fragments);
+        let mut runs = self.list_new_runs(&plan);
+        let slots = collect_indices(runs.iter().map(|&(slot, _)| slot));
+        runs.retain(|(slot, _)| !sums.iter().any(|request| request.sums.slots.contains(slot)));
+        Ok(NewRequests {
+            extra_bytes: self.compute_extra_memory(&plan, &runs) + self.sums.compute_memory(&sums),
+            plan,
+            runs,
+            sums,
+            slots,
+        })
+    }
+
+    /// Returns a hedge that replaces the most delayed direct run of `requests` before it is sent.
+    async fn find_detour(
+        &mut self,
+        requests: &NewRequests,
+    ) -> Result<Option<NewRequests>, AttemptError> {
+        let forecasts = (requests.plan.direct_slots.iter())
+            .map(|&(_, slot)| (slot, self.holders.forecast_run(slot, None)));
+        let latest = forecasts.max_by_key(|(_, forecast)| forecast.get_delay());
+        let Some((slot, forecast)) = latest.filter(|&(_, forecast)| is_late(forecast)) else {
+            return Ok(None);
         };
-        self.sums.has_overdue_request() || (0..self.statuses.len()).any(is_unconfirmed)
+        let status = std::mem::replace(&mut self.statuses[slot], SlotStatus::Late);
+        let detour = self.plan_requests();
+        self.statuses[slot] = status;
+        let detour = detour?;
+        let is_paid = detour.slots & 1 << slot == 0
+            && (self.pay_for_hedge(&detour, requests.slots, &[forecast])).await?;
+        Ok(is_paid.then_some(detour))
+    }
+
+    fn send_requests(&mut self, requests: NewRequests, trigger: Trigger) {
+        for request in requests.sums {
+            for &slot in &request.sums.slots {
+                let cause = self.get_cause(trigger, &requests.plan, slot);
+                self.metrics.count_run(cause, request.chunks.len());
+                self.metrics.recoded_runs.inc();
+            }
+            let index = self.sums.insert_request(request.clone());
+            let slots = collect_indices(request.sums.slots.iter().copied());
+            (self.pending).insert_request(RequestId::Sum(index), slots, Instant::now());
+            let response = self.holders.read_sums(request);
+            (self.responses).push(response.map(move |sums| Response::Sum(index, sums)).boxed());
+        }
+        for (slot, chunks) in requests.runs {
+            self.send_request(slot, chunks, self.get_cause(trigger, &requests.plan, slot));
+        }
     }
 
     /// Returns whether the unit rows of the missing symbols are available, so that no other slot matters.
@@ -330,44 +419,14 @@ impl<'a, H: Holders> Attempt<'a, H> {
         Ok(plan)
     }
 
-    /// Returns a plan without the busiest disk of `plan`, if that pays and the budgets allow it.
-    fn find_detour(&mut self, plan: &ReadPlan) -> Option<ReadPlan> {
-        let holders = self.holders;
-        let delays =
-            (plan.direct_slots.iter()).map(|&(_, slot)| (slot, holders.get_standing_delay(slot)));
-        let busiest = delays
-            .max_by_key(|&(_, delay)| delay)
-            .filter(|&(_, delay)| delay >= MIN_DETOUR_DELAY && !holders.is_congested())?;
-        self.assess_slots();
-        let (layout, matrix) = (holders.get_layout(), holders.get_matrix());
-        let detour = plan_detour(
-            layout,
-            matrix,
-            &self.statuses,
-            plan,
-            busiest,
-            &holders.estimate_costs(),
-        )?;
-        let runs = self.list_new_runs(&detour);
-        let new_run_count = runs
-            .iter()
-            .filter(|(slot, _)| !plan.slots.contains(slot))
-            .count();
-        if !(self.budget.try_spend_hedges(new_run_count)
-            && self
-                .memory
-                .try_reserve(self.compute_extra_memory(&detour, &runs)))
-        {
-            return None;
-        }
-        self.update_min_input_count(&detour);
-        Some(detour)
-    }
-
+    /// A silent node is no source of a recovery, although a direct read may still wait for it.
     fn assess_slots(&mut self) {
         for (slot, status) in self.statuses.iter_mut().enumerate() {
             if matches!(status, SlotStatus::Available | SlotStatus::Suspect) {
                 *status = self.holders.assess_slot(slot);
+                if let Forecast::Silent(_) = self.holders.forecast_run(slot, None) {
+                    *status = SlotStatus::Suspect.max(*status);
+                }
             }
         }
     }
@@ -459,16 +518,11 @@ impl<'a, H: Holders> Attempt<'a, H> {
             self.statuses[slot] = SlotStatus::Requested;
         }
         self.requested_chunks[slot] |= collect_indices(chunks.clone());
-        let holders = self.holders;
-        let mut response = (holders.read_run(slot, chunks.clone()))
-            .map(move |result| Event::Response(slot, chunks, result))
-            .boxed();
-        self.events.push(Box::pin(async move {
-            tokio::select! {
-                biased;
-                event = &mut response => event,
-                lateness = holders.wait_until_late(slot) => Event::Late(slot, lateness, response),
-            }
-        }));
+        let first_chunk = chunks.start;
+        let id = RequestId::Run { slot, first_chunk };
+        self.pending.insert_request(id, 1 << slot, Instant::now());
+        let response = self.holders.read_run(slot, chunks.clone());
+        let response = response.map(move |result| Response::Run(slot, chunks, result));
+        self.responses.push(response.boxed());
     }
 }

@@ -8,12 +8,12 @@ use tokio::time::{Instant, timeout};
 
 /// A read that waits this long for recovery memory is refused.
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(1);
-/// Hedges around holders whose outage is unconfirmed may request this many runs per direct one.
+/// Hedges around holders that are not lost may request this many runs per direct one.
 const HEDGE_SHARE: f64 = 0.25;
 /// Or this many per second, if that is more, so that a gateway without other reads can hedge too.
 const MIN_HEDGE_RATE: f64 = 8.0;
-/// Unused hedges accumulate up to this many runs.
-const MAX_HEDGE_BURST: f64 = 500.0;
+/// Unused hedges decay with this time constant, so that a burst is a share of the traffic too.
+const HEDGE_LIFETIME_SECONDS: f64 = 16.0;
 
 /// A token bucket of runs.
 struct HedgeBudget {
@@ -23,22 +23,23 @@ struct HedgeBudget {
 
 impl HedgeBudget {
     fn compute_balance(&self, direct_run_count: usize, now: Instant) -> f64 {
-        let min_count = MIN_HEDGE_RATE * (now - self.refill_time).as_secs_f64();
-        let new_count = (HEDGE_SHARE * direct_run_count as f64).max(min_count);
-        (self.run_count + new_count).min(MAX_HEDGE_BURST)
+        let seconds = (now - self.refill_time).as_secs_f64();
+        let remaining_share = (-seconds / HEDGE_LIFETIME_SECONDS).exp();
+        let min_count = MIN_HEDGE_RATE * HEDGE_LIFETIME_SECONDS * (1.0 - remaining_share);
+        self.run_count * remaining_share + (HEDGE_SHARE * direct_run_count as f64).max(min_count)
     }
 
     fn refill(&mut self, direct_run_count: usize, now: Instant) {
         (self.run_count, self.refill_time) = (self.compute_balance(direct_run_count, now), now);
     }
 
-    fn try_spend(&mut self, run_count: usize, now: Instant) -> bool {
-        let is_covered = self.compute_balance(0, now) >= run_count as f64;
-        if is_covered {
-            self.refill(0, now);
-            self.run_count -= run_count as f64;
-        }
-        is_covered
+    fn covers_runs(&self, run_count: usize, now: Instant) -> bool {
+        self.compute_balance(0, now) >= run_count as f64
+    }
+
+    fn spend_runs(&mut self, run_count: usize, now: Instant) {
+        self.refill(0, now);
+        self.run_count -= run_count as f64;
     }
 }
 
@@ -53,7 +54,7 @@ impl RecoveryBudget {
         Self {
             memory: ByteLimit::new(memory_limit),
             hedges: Mutex::new(HedgeBudget {
-                run_count: MAX_HEDGE_BURST,
+                run_count: MIN_HEDGE_RATE * HEDGE_LIFETIME_SECONDS,
                 refill_time: Instant::now(),
             }),
         }
@@ -63,28 +64,44 @@ impl RecoveryBudget {
         self.hedges.lock().refill(run_count, Instant::now());
     }
 
-    pub fn try_spend_hedges(&self, run_count: usize) -> bool {
-        self.hedges.lock().try_spend(run_count, Instant::now())
+    /// Later hedges wait until an overdraft is repaid.
+    pub fn try_spend_hedges(&self, run_count: usize, may_overdraw: bool) -> bool {
+        let (mut hedges, now) = (self.hedges.lock(), Instant::now());
+        let is_allowed = may_overdraw || hedges.covers_runs(run_count, now);
+        if is_allowed {
+            hedges.spend_runs(run_count, now);
+        }
+        is_allowed
     }
 }
 
 /// The recovery memory of one attempt. A recovery above the limit runs alone.
 pub(super) struct MemoryReservation<'a> {
-    limit: &'a ByteLimit,
+    budget: &'a RecoveryBudget,
     reservation: ByteReservation,
 }
 
 impl<'a> MemoryReservation<'a> {
     pub fn new(budget: &'a RecoveryBudget) -> Self {
         Self {
-            limit: &budget.memory,
+            budget,
             reservation: ByteReservation::default(),
         }
     }
 
     /// Grows the reservation to `byte_count` if that needs no waiting.
     pub fn try_reserve(&mut self, byte_count: usize) -> bool {
-        (self.limit).try_grow_reservation(&mut self.reservation, byte_count)
+        (self.budget.memory).try_grow_reservation(&mut self.reservation, byte_count)
+    }
+
+    /// Grows the reservation to `byte_count` and spends `run_count` hedges, or does neither.
+    pub fn try_reserve_for_hedge(&mut self, byte_count: usize, run_count: usize) -> bool {
+        let (mut hedges, now) = (self.budget.hedges.lock(), Instant::now());
+        let is_allowed = hedges.covers_runs(run_count, now) && self.try_reserve(byte_count);
+        if is_allowed {
+            hedges.spend_runs(run_count, now);
+        }
+        is_allowed
     }
 
     /// Grows the reservation to `byte_count`, or returns false after [`MEMORY_TIMEOUT`].
@@ -94,7 +111,7 @@ impl<'a> MemoryReservation<'a> {
         }
         // Attempts that kept their bytes while waiting could block each other.
         self.reservation = ByteReservation::default();
-        let result = timeout(MEMORY_TIMEOUT, self.limit.reserve_bytes(byte_count)).await;
+        let result = timeout(MEMORY_TIMEOUT, self.budget.memory.reserve_bytes(byte_count)).await;
         result.map(|granted| self.reservation = granted).is_ok()
     }
 }
@@ -115,7 +132,10 @@ mod tests {
             if millisecond * reads_per_second % 1000 < reads_per_second {
                 budget.refill(4, now);
             }
-            hedged_run_count += 7 * u32::from(budget.try_spend(7, now));
+            if budget.covers_runs(7, now) {
+                budget.spend_runs(7, now);
+                hedged_run_count += 7;
+            }
         }
         f64::from(hedged_run_count) / 100.0
     }
@@ -128,6 +148,24 @@ mod tests {
                 (rate - expected_rate).abs() < 0.5,
                 "{reads_per_second} reads/s: {rate}"
             );
+        }
+    }
+
+    #[test]
+    fn burst_is_proportional_to_the_traffic() {
+        for (runs_per_second, expected_count) in [(0, 128.0), (100, 400.0), (1000, 4000.0)] {
+            let start_time = Instant::now();
+            let mut budget = HedgeBudget {
+                run_count: 0.0,
+                refill_time: start_time,
+            };
+            for index in 0..20_000 {
+                budget.refill(
+                    runs_per_second / 100,
+                    start_time + index * Duration::from_millis(10),
+                );
+            }
+            assert!((budget.run_count / expected_count - 1.0).abs() < 0.01);
         }
     }
 }

@@ -18,6 +18,7 @@ use super::attempt::{Attempt, AttemptError, ReadOrigin};
 use super::budget::RecoveryBudget;
 use super::cache::RunCache;
 use super::disk_cache::DiskCache;
+use super::holders::Holders;
 use super::metrics::ReadMetrics;
 use super::request::RecordSource;
 use super::segment::Segment;

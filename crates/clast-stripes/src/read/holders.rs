@@ -9,6 +9,8 @@ use clast_planner::SiteId;
 use clast_planner::read::SlotStatus;
 use clast_planner::recoded_read::SiteSums;
 use clast_protocol::record::Record;
+use clast_runtime::peers::Forecast;
+use tokio::time::Instant;
 
 use super::window::{IndexSet, Window, collect_indices};
 
@@ -24,15 +26,6 @@ pub(super) enum RequestError {
 
 pub(super) type RequestResult = Result<Bytes, RequestError>;
 
-/// Why an open request should no longer be awaited.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Lateness {
-    /// The holder does not answer probes.
-    Unreachable,
-    /// The holder's queue delay does not explain the age of the request.
-    Overdue,
-}
-
 /// The holders of one window. `chunks` and `chunk` are indices in that window.
 pub(super) trait Holders: Combiners + Sync {
     fn get_layout(&self) -> Layout;
@@ -41,10 +34,12 @@ pub(super) trait Holders: Combiners + Sync {
     fn assess_slot(&self, slot: usize) -> SlotStatus;
     /// Returns, for each slot, the cost of using it as a source of a recovery.
     fn estimate_costs(&self) -> Vec<Duration>;
-    /// Returns whether hedges around `slot` are exempt from their budget.
-    fn is_outage_confirmed(&self, slot: usize) -> bool;
-    /// Returns the lasting queue delay of the disk of `slot`.
-    fn get_standing_delay(&self, slot: usize) -> Duration;
+    /// Predicts the read of `slot` that has been pending for `age`, or a new one.
+    fn forecast_run(&self, slot: usize, age: Option<Duration>) -> Forecast;
+    /// Returns when a holder that owes a response last sent anything.
+    fn get_progress_time(&self) -> Option<Instant>;
+    /// Probes the holder of `slot`, which a request awaits, unless it has just answered.
+    fn probe_holder(&self, slot: usize);
     /// Returns whether the disk of `slot` should get no read of a new client request.
     fn is_backlogged(&self, slot: usize) -> bool;
     /// Returns whether requests queue throughout the cluster, so that a recovery would add to an overload.
@@ -55,20 +50,18 @@ pub(super) trait Holders: Combiners + Sync {
         slot: usize,
         chunks: Range<usize>,
     ) -> impl Future<Output = RequestResult> + Send;
-    /// Completes when a request to `slot` that starts now is late.
-    fn wait_until_late(&self, slot: usize) -> impl Future<Output = Lateness> + Send;
     fn has_valid_tag(&self, record: &Record, row: &[u8]) -> bool;
     /// Queues a record for repair.
     fn report_damage(&self, slot: usize, chunk: usize, is_read_error: bool);
-    /// Reports that a hedge has overtaken an overdue request to `slot`.
-    fn report_stuck_slot(&self, slot: usize);
+    /// Reports that a hedge has overtaken a request to `slot`, whose node answers probes.
+    fn report_overtaken_run(&self, slot: usize);
 }
 
 /// The reason for a plan.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Trigger {
     Start,
-    /// The first plan, which goes around a busy disk.
+    /// The first plan, which goes around a busy disk or a silent node.
     Detour,
     Failure,
     Late,

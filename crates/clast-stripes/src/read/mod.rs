@@ -30,6 +30,7 @@ mod eviction;
 mod export;
 mod fetch;
 mod fragments;
+mod hedge;
 mod holders;
 mod memory;
 mod metrics;

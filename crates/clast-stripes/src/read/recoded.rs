@@ -7,18 +7,10 @@
 use clast_planner::read::{ReadPlan, SlotStatus};
 use clast_planner::recoded_read::{plan_site_sums, reuse_sums};
 use clast_protocol::MAX_COMBINE_LENGTH;
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 
 use super::fragments::FragmentSet;
-use super::holders::{Holders, Lateness, SumRequest, SumResponse, Trigger};
+use super::holders::{Holders, SumRequest, SumResponse, Trigger};
 use super::window::{IndexSet, Window, collect_indices, get_index_range, iter_indices};
-
-/// The first field of each variant is the index of a request in its [`SumSet`].
-pub(super) enum SumEvent<'a> {
-    Response(usize, SumResponse),
-    /// Contains the future of the response.
-    Overdue(usize, BoxFuture<'a, SumEvent<'a>>),
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum SumStatus {
@@ -48,10 +40,6 @@ impl<'a, H: Holders> SumSet<'a, H> {
             unsummed_slots: 0,
             plain_slots: 0,
         }
-    }
-
-    pub fn has_overdue_request(&self) -> bool {
-        (self.requests.iter()).any(|(_, status)| *status == SumStatus::Overdue)
     }
 
     /// Returns the length of the sums that the attempt will hold after it sends `new_requests`.
@@ -113,28 +101,20 @@ impl<'a, H: Holders> SumSet<'a, H> {
             .collect()
     }
 
-    pub fn send_request(&mut self, request: SumRequest) -> BoxFuture<'a, SumEvent<'a>> {
-        let (holders, index) = (self.holders, self.requests.len());
-        let slots = request.sums.slots.clone();
-        self.requests.push((request.clone(), SumStatus::Requested));
-        let mut response = (holders.read_sums(request))
-            .map(move |response| SumEvent::Response(index, response))
-            .boxed();
-        Box::pin(async move {
-            tokio::select! {
-                biased;
-                event = &mut response => event,
-                slot = wait_for_unreachable_slot(holders, slots) => match slot {
-                    Some(slot) => SumEvent::Response(index, SumResponse::Unreachable(slot)),
-                    None => SumEvent::Overdue(index, response),
-                },
-            }
-        })
+    /// Records that `request` is sent, and returns its index.
+    pub fn insert_request(&mut self, request: SumRequest) -> usize {
+        self.requests.push((request, SumStatus::Requested));
+        self.requests.len() - 1
     }
 
-    pub fn mark_overdue(&mut self, index: usize) {
-        self.holders.report_overdue_sums(&self.requests[index].0);
-        self.plain_slots |= self.withdraw_request(index, SumStatus::Overdue);
+    /// Keeps later plans from relying on request `index`. Unless a source is known to be at fault,
+    /// they read its sources as plain runs.
+    pub fn mark_overdue(&mut self, index: usize, has_suspect_source: bool) {
+        let slots = self.withdraw_request(index, SumStatus::Overdue);
+        if !has_suspect_source {
+            self.holders.report_overdue_sums(&self.requests[index].0);
+            self.plain_slots |= slots;
+        }
     }
 
     /// Returns the reason for a new plan, if there is one.
@@ -164,11 +144,10 @@ impl<'a, H: Holders> SumSet<'a, H> {
             }
             SumResponse::Unreachable(slot) => {
                 self.withdraw_request(index, SumStatus::Failed);
-                // A plain request for the slot has events of its own.
+                // A plain request for the slot has a response of its own.
                 if statuses[slot] != SlotStatus::Requested {
                     statuses[slot] = statuses[slot].max(SlotStatus::Late);
                 }
-                return Some(Trigger::Late);
             }
             SumResponse::Failed => {
                 self.plain_slots |= self.withdraw_request(index, SumStatus::Failed);
@@ -189,20 +168,5 @@ impl<'a, H: Holders> SumSet<'a, H> {
         let slots = collect_indices(self.requests[index].0.sums.slots.iter().copied());
         self.unsummed_slots |= slots;
         slots
-    }
-}
-
-/// Returns the first of `slots` whose holder is unreachable, or `None` once all are overdue.
-async fn wait_for_unreachable_slot(holders: &impl Holders, slots: Vec<usize>) -> Option<usize> {
-    let wait = |slot| {
-        (holders.wait_until_late(slot))
-            .map(move |lateness| (slot, lateness))
-            .boxed()
-    };
-    let mut waits = FuturesUnordered::from_iter(slots.into_iter().map(wait));
-    loop {
-        if let (slot, Lateness::Unreachable) = waits.next().await? {
-            return Some(slot);
-        }
     }
 }

@@ -10,24 +10,19 @@ use clast_protocol::{IoClass, IoReport, Read, SlotError};
 use clast_rpc::{CallError, Client, ConnectionMonitor, Method, Payload, Peer, TransportError};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use clast_runtime::damage::{DamageReport, DamageReporter};
-use clast_runtime::peers::{DiskLoad, OpenRequest, PeerHealth};
+use clast_runtime::peers::{DiskLoad, Forecast, OpenRequest, PeerHealth, PendingRead};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
-use super::holders::{Holders, Lateness, RequestError, RequestResult};
+use super::holders::{Holders, RequestError, RequestResult};
 use super::metrics::ReadMetrics;
 use super::shedding::CONGESTION_THRESHOLD;
 use super::timing::ResponseTiming;
 use super::window::Window;
 use crate::progress::MAX_TRANSFER_DURATION;
 
-/// A request is overdue when it is this much older than twice its holder's queue delay plus twice
-/// the congestion delay.
-const OVERDUE_MARGIN: Duration = Duration::from_millis(800);
 /// A disk takes seconds to give up on a bad sector, and the node then tries each block again.
 const BAD_SECTOR_TIMEOUT: Duration = Duration::from_mins(1);
-/// A shorter silence may come from an overloaded processor.
-const OUTAGE_CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 /// A disk whose reads take this long on average, without their queueing, is faulty and not busy.
 const MAX_SERVICE_TIME: Duration = Duration::from_millis(150);
 /// A busy disk still serves some reads. A node that only refuses them for this long is faulty.
@@ -72,15 +67,6 @@ impl RecordSource<'_> {
         result
     }
 
-    /// Returns when a holder that owes a response last sent anything.
-    pub(super) fn get_progress_time(&self) -> Option<Instant> {
-        let connections = self.awaited_connections.lock();
-        (connections
-            .iter()
-            .filter_map(ConnectionMonitor::get_receive_time))
-        .max()
-    }
-
     pub(super) fn locate_record(&self, slot: usize, chunk: usize) -> (SlotFileId, NodeId) {
         let offset = self.window.reads[chunk].chunk.address.offset;
         self.volume
@@ -110,6 +96,32 @@ impl RecordSource<'_> {
             length: range.end - range.start,
             class: IoClass::ClientRead,
         }
+    }
+
+    /// Returns the trial read for the disk of `slot`, and the search for bad sectors that follows it.
+    fn prepare_trial(
+        &self,
+        slot: usize,
+        holder: &Node,
+    ) -> (Read, impl Future<Output = ()> + use<>) {
+        let chunks = 0..self.window.reads.len();
+        let requests = chunks.clone().map(|chunk| Read {
+            slot_file: self.locate_record(slot, chunk).0,
+            class: IoClass::Background,
+            ..self.build_request(slot, chunk..chunk + 1)
+        });
+        let check = report_unreadable_records(
+            self.cluster.rpc.clone(),
+            get_peer(holder),
+            requests.collect(),
+            self.damage_reporter.clone(),
+        );
+        (self.build_request(slot, chunks), check)
+    }
+
+    fn report_stuck_disk(&self, slot: usize, holder: &Node) {
+        let (trial, check) = self.prepare_trial(slot, holder);
+        self.peer_health.record_stuck_read(holder, trial, check);
     }
 
     pub(super) fn is_in_other_site(&self, holder: &Node) -> bool {
@@ -182,7 +194,10 @@ impl Holders for RecordSource<'_> {
                 return SlotStatus::Failed;
             }
         } else if entry.is_available(self.topology)
-            && !self.peer_health.is_suspect(entry.node, entry.generation)
+            && self
+                .peer_health
+                .forecast_read(entry.node, entry.generation, None)
+                != Forecast::Lost
         {
             return SlotStatus::Available;
         }
@@ -192,25 +207,45 @@ impl Holders for RecordSource<'_> {
     fn estimate_costs(&self) -> Vec<Duration> {
         let slots = 0..self.volume.slots.len();
         let get_site = |slot| self.get_holder(slot).map(|holder| holder.site);
-        let is_unavailable = |&slot: &usize| self.assess_slot(slot) != SlotStatus::Available;
+        let is_unavailable = |&slot: &usize| {
+            self.assess_slot(slot) != SlotStatus::Available
+                || matches!(self.forecast_run(slot, None), Forecast::Silent(_))
+        };
         let damaged_sites = Vec::from_iter(slots.clone().filter(is_unavailable).map(get_site));
+        // The queues of links and processors, which no disk reports.
+        let congestion_cost =
+            (self.peer_health.get_congestion_delay()).saturating_sub(CONGESTION_THRESHOLD);
         let estimate_cost = |slot| {
             let is_site_damaged = damaged_sites.contains(&get_site(slot));
-            self.get_load(slot).estimate_delay() + DAMAGED_SITE_COST * u32::from(is_site_damaged)
+            self.get_load(slot).estimate_delay()
+                + congestion_cost
+                + DAMAGED_SITE_COST * u32::from(is_site_damaged)
         };
         slots.map(estimate_cost).collect()
     }
 
-    fn is_outage_confirmed(&self, slot: usize) -> bool {
-        let duration = self
-            .peer_health
-            .get_suspect_duration(self.locate_record(slot, 0).1);
-        self.assess_slot(slot) != SlotStatus::Available
-            && duration.is_none_or(|duration| duration >= OUTAGE_CONFIRMATION_DELAY)
+    fn forecast_run(&self, slot: usize, age: Option<Duration>) -> Forecast {
+        let (file, node) = self.locate_record(slot, 0);
+        let pending = age.map(|age| {
+            let range = self.window.get_record_range(0..self.window.reads.len());
+            let length = range.end - range.start;
+            PendingRead { age, length }
+        });
+        (self.peer_health).forecast_read(node, file.generation, pending)
     }
 
-    fn get_standing_delay(&self, slot: usize) -> Duration {
-        self.get_load(slot).standing_delay
+    fn get_progress_time(&self) -> Option<Instant> {
+        let connections = self.awaited_connections.lock();
+        (connections
+            .iter()
+            .filter_map(ConnectionMonitor::get_receive_time))
+        .max()
+    }
+
+    fn probe_holder(&self, slot: usize) {
+        if let Some(holder) = self.get_holder(slot) {
+            self.peer_health.probe_if_silent(holder);
+        }
     }
 
     fn is_backlogged(&self, slot: usize) -> bool {
@@ -239,7 +274,7 @@ impl Holders for RecordSource<'_> {
                 if report.service_time > MAX_SERVICE_TIME
                     && self.get_load(slot).service_time > MAX_SERVICE_TIME
                 {
-                    self.report_stuck_slot(slot);
+                    self.report_stuck_disk(slot, holder);
                 }
                 self.count_response(holder, request.length);
                 Ok(bytes)
@@ -251,7 +286,7 @@ impl Holders for RecordSource<'_> {
             }
             Err(CallError::Remote(SlotError::Overloaded { .. })) => {
                 if open_request.record_refusal() > MAX_REFUSAL_DURATION {
-                    self.report_stuck_slot(slot);
+                    self.report_stuck_disk(slot, holder);
                 }
                 Err(RequestError::Overloaded)
             }
@@ -262,25 +297,6 @@ impl Holders for RecordSource<'_> {
                 }
                 Err(RequestError::Unavailable)
             }
-        }
-    }
-
-    async fn wait_until_late(&self, slot: usize) -> Lateness {
-        let (Some(holder), start_time) = (self.get_holder(slot), Instant::now()) else {
-            return Lateness::Unreachable;
-        };
-        let wait_until_overdue = async {
-            let mut due_time = start_time + OVERDUE_MARGIN;
-            while Instant::now() < due_time {
-                sleep_until(due_time).await;
-                let delay =
-                    self.get_load(slot).queue_delay + self.peer_health.get_congestion_delay();
-                due_time = start_time + OVERDUE_MARGIN + 2 * delay;
-            }
-        };
-        tokio::select! {
-            () = self.peer_health.wait_until_suspect(holder) => Lateness::Unreachable,
-            () = wait_until_overdue => Lateness::Overdue,
         }
     }
 
@@ -299,22 +315,10 @@ impl Holders for RecordSource<'_> {
         self.damage_reporter.report_damage(report);
     }
 
-    fn report_stuck_slot(&self, slot: usize) {
+    fn report_overtaken_run(&self, slot: usize) {
         if let Some(holder) = self.get_holder(slot) {
-            let chunks = 0..self.window.reads.len();
-            let requests = chunks.map(|chunk| Read {
-                slot_file: self.locate_record(slot, chunk).0,
-                class: IoClass::Background,
-                ..self.build_request(slot, chunk..chunk + 1)
-            });
-            let check = report_unreadable_records(
-                self.cluster.rpc.clone(),
-                get_peer(holder),
-                requests.collect(),
-                self.damage_reporter.clone(),
-            );
-            let trial = self.build_request(slot, 0..self.window.reads.len());
-            self.peer_health.record_stuck_read(holder, trial, check);
+            let (trial, check) = self.prepare_trial(slot, holder);
+            self.peer_health.record_overtaken_read(holder, trial, check);
         }
     }
 }

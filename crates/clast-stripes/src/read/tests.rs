@@ -20,6 +20,8 @@ use super::{
 const BLOCK_LENGTH: usize = 128;
 const RUN_LENGTH: usize = 8 * BLOCK_LENGTH;
 const CHUNK_SIZE: usize = 32 * BLOCK_LENGTH;
+/// The hedges that a gateway without traffic has saved.
+const BURST_RUN_COUNT: usize = 128;
 
 /// Each layout of the default code with small chunks. The first has no grid.
 static CODES: LazyLock<Vec<(Layout, Matrix)>> = LazyLock::new(|| {
@@ -184,7 +186,9 @@ async fn busy_disk_is_awaited_when_the_hedge_budget_is_spent() {
     let (volume, start) = store_stripe(&[(0, Fault::Busy(200))]);
     let results = join_all((0..150).map(|_| volume.read_range(start..start + 1))).await;
     assert!(results.iter().all(Result::is_ok));
-    assert!((150 + 6 * (500 / 7)..150 + 6 * 80).contains(&volume.take_requests().len()));
+    assert!(
+        (150 + 6 * (BURST_RUN_COUNT / 7)..150 + 6 * 30).contains(&volume.take_requests().len())
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -193,7 +197,11 @@ async fn overloaded_holder_is_bypassed_within_the_hedge_budget() {
         let (volume, start) = store_stripe(&[(0, fault)]);
         let results = join_all((0..150).map(|_| volume.read_range(start..start + 1))).await;
         let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
-        assert_eq!(150 - errors.len(), 500 / 7, "{fault:?}");
+        let max_count = (BURST_RUN_COUNT + 150 / 4) / 7;
+        assert!(
+            (BURST_RUN_COUNT / 7..=max_count).contains(&(150 - errors.len())),
+            "{fault:?}"
+        );
         assert!((errors.iter()).all(|error| *error == AttemptError::Overloaded));
     }
 }
@@ -231,11 +239,79 @@ async fn recovery_without_memory_is_refused_and_a_direct_read_is_not() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_hedges_around_a_responsive_holder_are_rate_limited() {
+async fn only_hedges_around_a_holder_that_is_not_lost_are_rate_limited() {
     for (fault, is_limited) in [(Fault::HungDisk, true), (Fault::Paused, false)] {
         let ((volume, start), start_time) = (store_stripe(&[(0, fault)]), Instant::now());
         let results = join_all((0..150).map(|_| volume.read_range(start..start + 1))).await;
         assert!(results.iter().all(Result::is_ok));
-        assert_eq!(start_time.elapsed() > Duration::from_secs(1), is_limited);
+        // The paused holder is lost after 1.1 s.
+        assert_eq!(
+            start_time.elapsed() > Duration::from_millis(1300),
+            is_limited
+        );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedge_starts_when_waiting_costs_more_than_the_other_disks() {
+    for (fault, other_delay_ms, expected_ms) in [
+        (Fault::Paused, 0, 100..130),
+        (Fault::Paused, 100, 100..130),
+        (Fault::Paused, 500, 1100..1260),
+        (Fault::HungDisk, 0, 280..330),
+        (Fault::HungDisk, 100, 490..590),
+        (Fault::HungDisk, 2000, 2200..2500),
+    ] {
+        let get_fault = |slot| {
+            if slot == 0 {
+                fault
+            } else {
+                Fault::Busy(other_delay_ms)
+            }
+        };
+        let (volume, start) =
+            store_stripe(&Vec::from_iter((0..48).map(|slot| (slot, get_fault(slot)))));
+        let start_time = Instant::now();
+        volume.read_range(start..start + 1).await.unwrap();
+        let latency_ms = start_time.elapsed().as_millis();
+        assert!(
+            expected_ms.contains(&latency_ms),
+            "{fault:?}, {other_delay_ms}: {latency_ms} ms"
+        );
+        assert_eq!(volume.take_requests().len(), 1 + 7);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fetch_that_receives_bytes_is_not_hedged_for_its_age_alone() {
+    let get_fault = |slot| {
+        if slot == 0 {
+            Fault::HungDisk
+        } else {
+            Fault::Busy(2000)
+        }
+    };
+    let (mut volume, start) =
+        store_stripe(&Vec::from_iter((0..48).map(|slot| (slot, get_fault(slot)))));
+    volume.is_congested = true;
+    let start_time = Instant::now();
+    volume.read_range(start..start + 1).await.unwrap();
+    assert_eq!(start_time.elapsed().as_secs(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_node_is_bypassed_within_the_budget_and_awaited_beyond_it() {
+    let (volume, start) = store_stripe(&[(0, Fault::Silent)]);
+    let start_time = Instant::now();
+    volume.read_range(start..start + 1).await.unwrap();
+    assert!(start_time.elapsed() < Duration::from_millis(20));
+    assert_eq!(volume.take_requests().len(), 7);
+
+    let results = join_all((0..1000).map(|_| volume.read_range(start..start + 1))).await;
+    assert!(results.iter().all(Result::is_ok));
+    let extra_count = volume.take_requests().len() - 1000;
+    assert!(
+        (250..=250 + BURST_RUN_COUNT).contains(&extra_count),
+        "{extra_count}"
+    );
 }

@@ -10,11 +10,13 @@ use clast_metadata::{ChunkRef, Stripe, StripeList};
 use clast_planner::stripe::{StripeGeometry, StripeLayout, split_stripes};
 use clast_planner::{ChunkAddress, read::SlotStatus};
 use clast_protocol::record::{ChunkIdentity, ChunkKind, Record, RecordBuilder, get_header_length};
+use clast_runtime::peers::{Forecast, MAX_SILENCE};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::read::attempt::{Attempt, AttemptError, ReadOrigin};
 use crate::read::budget::RecoveryBudget;
-use crate::read::holders::{Holders, Lateness, RequestError, RequestResult, SumRequest};
+use crate::read::holders::{Holders, RequestError, RequestResult, SumRequest};
 use crate::read::metrics::ReadMetrics;
 use crate::read::segment::SegmentCursor;
 use crate::read::window::{SymbolMap, Window};
@@ -25,6 +27,8 @@ pub enum Fault {
     Down,
     Killed,
     Paused,
+    /// The gateway has just noticed that the holder is paused, which it is for another 0.5 s.
+    Silent,
     HungDisk,
     Overloaded,
     Backlogged,
@@ -52,6 +56,7 @@ pub struct MockVolume {
     pub max_segment_length: usize,
     /// Enables recoded reads.
     pub has_sites: bool,
+    /// Requests queue everywhere, and bytes keep arriving.
     pub is_congested: bool,
     pub sum_requests: Mutex<Vec<SumRequest>>,
     /// The number of records in each request.
@@ -165,6 +170,13 @@ impl MockHolders<'_> {
     pub fn get_fault(&self, slot: usize) -> Option<Fault> {
         self.volume.faults.get(&slot).copied()
     }
+
+    fn get_queue_delay(&self, slot: usize) -> Duration {
+        match self.get_fault(slot) {
+            Some(Fault::Busy(milliseconds)) => Duration::from_millis(milliseconds),
+            _ => Duration::ZERO,
+        }
+    }
 }
 
 impl Holders for MockHolders<'_> {
@@ -186,22 +198,27 @@ impl Holders for MockHolders<'_> {
     fn estimate_costs(&self) -> Vec<Duration> {
         let slots = 0..self.volume.layout.slot_count() as u64;
         slots
-            .map(|slot| {
-                Duration::from_millis(slot * 7 % 11) + self.get_standing_delay(slot as usize)
-            })
+            .map(|slot| Duration::from_millis(slot * 7 % 11) + self.get_queue_delay(slot as usize))
             .collect()
     }
 
-    fn is_outage_confirmed(&self, slot: usize) -> bool {
-        self.get_fault(slot) == Some(Fault::Paused)
-    }
-
-    fn get_standing_delay(&self, slot: usize) -> Duration {
-        match self.get_fault(slot) {
-            Some(Fault::Busy(milliseconds)) => Duration::from_millis(milliseconds),
-            _ => Duration::ZERO,
+    fn forecast_run(&self, slot: usize, age: Option<Duration>) -> Forecast {
+        let age_ms = age.map_or(0, |age| age.as_millis() as u64);
+        match (self.get_fault(slot), age_ms) {
+            (Some(Fault::Paused), 100..1100) | (Some(Fault::Silent), _) => {
+                Forecast::Silent(MAX_SILENCE)
+            }
+            (Some(Fault::Paused), 1100..) => Forecast::Lost,
+            _ if age.is_none() => Forecast::Delayed(self.get_queue_delay(slot)),
+            _ => Forecast::Delayed(Duration::from_millis(age_ms.saturating_sub(200))),
         }
     }
+
+    fn get_progress_time(&self) -> Option<Instant> {
+        self.volume.is_congested.then(Instant::now)
+    }
+
+    fn probe_holder(&self, _slot: usize) {}
 
     fn is_backlogged(&self, slot: usize) -> bool {
         self.get_fault(slot) == Some(Fault::Backlogged)
@@ -220,6 +237,7 @@ impl Holders for MockHolders<'_> {
         match self.get_fault(slot) {
             Some(Fault::Down | Fault::Killed) => return Err(RequestError::Unavailable),
             Some(Fault::Paused | Fault::HungDisk) => pending().await,
+            Some(Fault::Silent) => tokio::time::sleep(Duration::from_millis(500)).await,
             Some(Fault::Overloaded) => return Err(RequestError::Overloaded),
             Some(Fault::Unreadable(offset)) if range.contains(&offset) => {
                 return Err(RequestError::Damaged);
@@ -231,14 +249,6 @@ impl Holders for MockHolders<'_> {
             _ => {}
         }
         Ok(Bytes::from(bytes))
-    }
-
-    async fn wait_until_late(&self, slot: usize) -> Lateness {
-        tokio::time::sleep(Duration::from_millis(300)).await;
-        match self.get_fault(slot) {
-            Some(Fault::Paused) => Lateness::Unreachable,
-            _ => Lateness::Overdue,
-        }
     }
 
     fn has_valid_tag(&self, record: &Record, row: &[u8]) -> bool {
@@ -261,7 +271,7 @@ impl Holders for MockHolders<'_> {
         self.volume.damage_reports.lock().push((slot, offset));
     }
 
-    fn report_stuck_slot(&self, slot: usize) {
+    fn report_overtaken_run(&self, slot: usize) {
         assert_eq!(self.get_fault(slot), Some(Fault::HungDisk));
     }
 }

@@ -1,0 +1,95 @@
+//! Predicts what waiting for a read would cost, which is the evidence for every hedge.
+
+use std::time::Duration;
+
+use clast_planner::{Generation, NodeId};
+use tokio::time::Instant;
+
+use super::table::HealthTable;
+
+/// A node that has been silent for this long is lost, unless most of the others are silent too.
+pub const MAX_SILENCE: Duration = Duration::from_secs(1);
+/// The mean silence covers about this many, and is forgotten after `SILENCE_LIFETIME` without one.
+const SILENCE_SAMPLE_COUNT: u32 = 8;
+const SILENCE_LIFETIME: Duration = Duration::from_secs(10);
+/// No younger read of a responsive node is late, however fast the network and the disks are.
+const MIN_EXPECTED_LATENCY: Duration = Duration::from_millis(200);
+
+/// The expected fate of a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Forecast {
+    /// The node answers, and the read is expected to be delayed by this much more.
+    Delayed(Duration),
+    /// The node has just stopped answering probes, and is expected to answer after this long.
+    Silent(Duration),
+    /// The node is down, its link is slow, or the disk is stuck.
+    Lost,
+}
+
+impl Forecast {
+    /// Returns the time that waiting for the read is expected to add.
+    pub fn get_delay(self) -> Duration {
+        match self {
+            Self::Delayed(delay) | Self::Silent(delay) => delay,
+            Self::Lost => Duration::MAX,
+        }
+    }
+}
+
+/// A read that has been sent and not answered.
+#[derive(Clone, Copy, Debug)]
+pub struct PendingRead {
+    pub age: Duration,
+    /// The length of its response.
+    pub length: u64,
+}
+
+/// How long recent silences went on after they were noticed, and when the last one ended. Where
+/// processors or the network jitter, most end at once, and a hedge would gain nothing.
+#[derive(Default)]
+pub(super) struct SilenceMeter(Option<(Duration, Instant)>);
+
+impl SilenceMeter {
+    pub fn record_silence(&mut self, duration: Duration, now: Instant) {
+        let total = self.get_mean(now) * (SILENCE_SAMPLE_COUNT - 1) + duration.min(MAX_SILENCE);
+        self.0 = Some((total / SILENCE_SAMPLE_COUNT, now));
+    }
+
+    fn get_mean(&self, now: Instant) -> Duration {
+        let recent = self.0.filter(|&(_, time)| now - time < SILENCE_LIFETIME);
+        recent.map_or(MAX_SILENCE, |(mean, _)| mean)
+    }
+}
+
+impl HealthTable {
+    /// Predicts the `pending` read of `file` from `node`, or a new one.
+    ///
+    /// A new read is delayed by the standing queue of its disk. A pending one is on time for twice as
+    /// long as its disk and its link predict, and any delay beyond that is expected to last as long again.
+    pub(super) fn forecast_read(
+        &self,
+        node: NodeId,
+        file: Generation,
+        pending: Option<PendingRead>,
+        now: Instant,
+    ) -> Forecast {
+        if self.is_avoided(node, file, now) {
+            return Forecast::Lost;
+        }
+        if let Some(duration) = self.get_suspect_duration(node, now) {
+            let is_silent = self.nodes[&node].find_silence_start().is_some();
+            return match is_silent && (duration < MAX_SILENCE || self.has_mass_silence(now)) {
+                true => Forecast::Silent(duration.max(self.silences.get_mean(now))),
+                false => Forecast::Lost,
+            };
+        }
+        let load = self.get_load(node, file, now);
+        let Some(PendingRead { age, length }) = pending else {
+            return Forecast::Delayed(load.standing_delay);
+        };
+        let expected_latency = (self.estimate_link_time(node, length) + 2 * load.estimate_delay())
+            .max(2 * self.congestion.get_delay(now))
+            .max(MIN_EXPECTED_LATENCY);
+        Forecast::Delayed(age.saturating_sub(expected_latency))
+    }
+}
