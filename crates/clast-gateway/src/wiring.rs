@@ -165,6 +165,7 @@ pub(crate) fn start_gateway(
     ));
     workers.extend(health::create_workers(
         &cluster,
+        peer_health.clone(),
         damage_receiver,
         &finding_counters,
         &tasks,

@@ -13,10 +13,11 @@ use clast_common::byte_limit::ByteLimit;
 use clast_common::retry::Backoff;
 use clast_metadata::{ChunkRef, ClusterView};
 use clast_planner::{Node, NodeId, SlotIndex, Volume};
-use clast_protocol::{Audit, AuditReport, IoClass, NodeReport, Probe, RecordSpan, SlotError};
+use clast_protocol::{Audit, AuditReport, IoClass, NodeReport, RecordSpan, SlotError};
 use clast_rpc::{CallError, Payload, TransportError};
 use clast_runtime::cluster::{ClusterHandle, get_peer, wait_for_view};
 use clast_runtime::damage::{DamageReport, DamageReporter};
+use clast_runtime::peers::PeerHealth;
 use clast_stripes::read::get_record_range;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -78,7 +79,7 @@ fn proves_absence(error: &CallError<SlotError>) -> bool {
 
 /// Repeats `send_request`, which takes a timeout, until `node` answers. Returns `None` if an error
 /// proves absence, or as soon as a view satisfies `is_down`.
-async fn query_holder<T, P, F: Future<Output = Result<(T, P), CallError<SlotError>>>>(
+async fn query_holder<T, F: Future<Output = Result<T, CallError<SlotError>>>>(
     cluster: &ClusterHandle,
     node: &Node,
     is_down: impl Fn(&ClusterView) -> bool,
@@ -93,7 +94,7 @@ async fn query_holder<T, P, F: Future<Output = Result<(T, P), CallError<SlotErro
             let result = send_request(deadline - Instant::now()).await;
             is_silent &= !matches!(result, Err(CallError::Remote(_)));
             match result {
-                Ok((response, _)) => return Ok(Some(response)),
+                Ok(response) => return Ok(Some(response)),
                 Err(cause) if proves_absence(&cause) => {
                     tracing::debug!(node = node.name, %cause, "a holder lacks its records");
                     return Ok(None);
@@ -120,11 +121,11 @@ async fn query_holder<T, P, F: Future<Output = Result<(T, P), CallError<SlotErro
 /// Returns the report of `node`, or `None` if it serves no slot.
 pub(crate) async fn probe_holder(
     cluster: &ClusterHandle,
+    peer_health: &PeerHealth,
     node: &Node,
 ) -> Result<Option<NodeReport>, UnknownRedundancy> {
-    let peer = get_peer(node);
     let is_down = |view: &ClusterView| !view.topology().is_readable(node.id);
-    let send_probe = |timeout| cluster.rpc.call(&peer, &Probe, Payload::empty(), timeout);
+    let send_probe = |timeout| peer_health.request_report(node, timeout);
     let report = query_holder(cluster, node, is_down, send_probe).await?;
     Ok(report.filter(|report| report.ready))
 }
@@ -207,7 +208,8 @@ async fn audit_range(
         () = wait_for_view(cluster, |view| is_down(view).then_some(())) => return Ok(None),
     };
     let send_audit = |timeout| cluster.rpc.call(&peer, &request, Payload::empty(), timeout);
-    query_holder(cluster, node, is_down, send_audit).await
+    let response = query_holder(cluster, node, is_down, send_audit).await?;
+    Ok(response.map(|(report, _)| report))
 }
 
 #[cfg(test)]

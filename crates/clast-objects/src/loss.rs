@@ -152,7 +152,12 @@ impl Objects {
         }
         match self.holder_monitor.query_if_reachable(holder, check).await {
             Ok(Some(chunks)) if chunks.contains(&chunk) => return false,
-            Ok(Some(_)) if matches!(probe_holder(cluster, holder).await, Ok(Some(_))) => {
+            Ok(Some(_))
+                if matches!(
+                    probe_holder(cluster, &self.holder_monitor.peer_health, holder).await,
+                    Ok(Some(_))
+                ) =>
+            {
                 return true;
             }
             _ => {}

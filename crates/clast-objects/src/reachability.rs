@@ -17,7 +17,7 @@ const UNREACHABLE_DURATION: Duration = Duration::from_secs(5);
 
 /// Decides which holders a write does not wait for.
 pub struct HolderMonitor {
-    peer_health: PeerHealth,
+    pub(crate) peer_health: PeerHealth,
 }
 
 impl HolderMonitor {

@@ -199,7 +199,7 @@ impl Objects {
             .filter_map(|&id| view.topology().get_node(id))
         {
             probes.push(async move {
-                let probe = probe_holder(&self.cluster, node);
+                let probe = probe_holder(&self.cluster, &self.holder_monitor.peer_health, node);
                 let report = match unreachable {
                     UnreachableHolder::Degraded => self
                         .holder_monitor

@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::damage::DamageReport;
+use clast_runtime::peers::PeerHealth;
 use clast_runtime::worker::{TaskGroup, Worker};
 use tokio::sync::mpsc;
 
@@ -24,6 +25,7 @@ use crate::integrity::FindingCounters;
 /// Returns the workers that probe nodes and commit the reports of `damage_receiver`.
 pub fn create_workers(
     cluster: &Arc<ClusterHandle>,
+    peer_health: PeerHealth,
     damage_receiver: mpsc::Receiver<DamageReport>,
     finding_counters: &FindingCounters,
     tasks: &TaskGroup,
@@ -34,7 +36,11 @@ pub fn create_workers(
         tasks: tasks.clone(),
     };
     vec![
-        Worker::new(probe::probe_nodes(cluster.clone(), tasks.clone())),
+        Worker::new(probe::probe_nodes(
+            cluster.clone(),
+            peer_health,
+            tasks.clone(),
+        )),
         Worker::new(committer.commit_reports(damage_receiver)),
     ]
 }

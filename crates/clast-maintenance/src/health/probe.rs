@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 
 use clast_metadata::{ClusterView, NodeUpdate, NodeUsage};
 use clast_planner::{GatewayId, Membership, Node, NodeId, Timestamp};
-use clast_protocol::{DiskState, NodeReport, Probe};
-use clast_rpc::Payload;
-use clast_runtime::cluster::{ClusterHandle, get_peer};
+use clast_protocol::{DiskState, NodeReport};
+use clast_runtime::cluster::ClusterHandle;
+use clast_runtime::peers::PeerHealth;
 use clast_runtime::worker::TaskGroup;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -34,6 +34,7 @@ const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What the probe tasks of one gateway share.
 struct ProbeState {
+    peer_health: PeerHealth,
     timeout: ProbeTimeout,
     connectivity: Mutex<Connectivity>,
     /// The nodes that are listed as up, and have failed their last probe.
@@ -60,10 +61,15 @@ impl ProbeState {
 }
 
 /// Runs one probe task for each node in the node table.
-pub(super) async fn probe_nodes(cluster: Arc<ClusterHandle>, tasks: TaskGroup) {
+pub(super) async fn probe_nodes(
+    cluster: Arc<ClusterHandle>,
+    peer_health: PeerHealth,
+    tasks: TaskGroup,
+) {
     let (sender, receiver) = mpsc::channel(MAX_UPDATES_PER_COMMIT);
     tasks.spawn(commit_updates(cluster.clone(), receiver));
     let state = Arc::new(ProbeState {
+        peer_health,
         timeout: ProbeTimeout::new(Instant::now()),
         connectivity: Mutex::default(),
         failing_nodes: Mutex::default(),
@@ -106,7 +112,7 @@ async fn monitor_node(
         };
         history.record_entry(&node);
         let start_time = Instant::now();
-        let outcome = probe_node(&cluster, &node, &state.timeout).await;
+        let outcome = probe_node(&cluster, &node, &state).await;
         let verdict = history.record_outcome(outcome, start_time.elapsed());
         if let Some(current) = cluster.get_view().topology().get_node(id)
             && has_only_gained_votes(&node, current)
@@ -151,35 +157,30 @@ fn find_assignment(
     is_assigned.then(|| (node.clone(), probers))
 }
 
-async fn probe_node(cluster: &ClusterHandle, node: &Node, timeout: &ProbeTimeout) -> ProbeOutcome {
-    let (peer, start_time) = (get_peer(node), Instant::now());
-    let result = cluster
-        .rpc
-        .call(
-            &peer,
-            &Probe,
-            Payload::empty(),
-            timeout.get_timeout(start_time),
-        )
-        .await;
+async fn probe_node(cluster: &ClusterHandle, node: &Node, state: &ProbeState) -> ProbeOutcome {
+    let (timeout, start_time) = (&state.timeout, Instant::now());
+    let result = (state
+        .peer_health
+        .request_report(node, timeout.get_timeout(start_time)))
+    .await;
     if result.is_ok() {
         timeout.record_latency(start_time.elapsed(), Instant::now());
     }
-    if let Ok((report, _)) = &result
+    if let Ok(report) = &result
         && let Err(error) = commit_disks(cluster, node, report).await
     {
         tracing::debug!(node = node.name, %error, "cannot commit the state of disks");
     }
     match result {
-        Ok((report, _)) if report.ready => {
+        Ok(report) if report.ready => {
             commit_lost_slots(cluster, node, report.lost_slots).await;
             ProbeOutcome::Ready(NodeUsage {
                 capacity_bytes: report.capacity_bytes,
                 free_bytes: report.free_bytes,
             })
         }
-        Ok((report, _)) if report.is_stopping => ProbeOutcome::Stopping,
-        Ok((report, _)) if has_only_failed_disks(&report) => {
+        Ok(report) if report.is_stopping => ProbeOutcome::Stopping,
+        Ok(report) if has_only_failed_disks(&report) => {
             commit_lost_slots(cluster, node, report.lost_slots).await;
             ProbeOutcome::NotReady
         }

@@ -4,8 +4,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use clast_planner::{Node, NodeId};
-use clast_protocol::{Probe, Read, SlotError};
+use clast_protocol::{NodeReport, Probe, Read, SlotError};
 use clast_rpc::{CallError, Payload};
+use futures::TryFutureExt;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::survey::SURVEY_INTERVAL;
@@ -150,10 +151,25 @@ impl PeerHealth {
         });
     }
 
-    /// Returns whether `node` is ready within `timeout`, and starts an outage as soon as it seems not to be.
+    /// Returns whether `node` is ready within `timeout`.
     pub async fn send_probe(&self, node: &Node, timeout: Duration) -> bool {
+        (self.request_report(node, timeout).await).is_ok_and(|report| report.ready)
+    }
+
+    /// Returns the answer to a new probe of `node`, and starts an outage as soon as the node seems not
+    /// to be ready. The table has no effect on the result.
+    pub async fn request_report(
+        &self,
+        node: &Node,
+        timeout: Duration,
+    ) -> Result<NodeReport, CallError<SlotError>> {
         let (peer, start_time) = (get_peer(node), Instant::now());
-        let mut call = pin!(self.0.rpc.call(&peer, &Probe, Payload::empty(), timeout));
+        let call = self.0.rpc.call(&peer, &Probe, Payload::empty(), timeout);
+        let mut call = pin!(call.map_ok(|(report, _)| report));
+        // The node table already keeps requests away from such a node.
+        if !node.is_up() {
+            return call.await;
+        }
         let result = tokio::select! {
             biased;
             result = &mut call => result,
@@ -163,16 +179,16 @@ impl PeerHealth {
                 call.await
             }
         };
-        match result {
-            Ok((report, _)) if report.ready => {
+        match &result {
+            Ok(report) if report.ready => {
                 (self.0.table.write()).record_probe(node, start_time, Instant::now());
-                return true;
+                return result;
             }
             Err(error) if error.is_timeout() => {}
             _ => self.start_outage(node, false, start_time),
         }
         self.0.table.write().record_failed_probe(node);
-        false
+        result
     }
 
     /// Completes when `node` has answered nothing since `start_time` for too long.
