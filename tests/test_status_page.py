@@ -81,10 +81,15 @@ def test_totals_have_the_space_and_the_traffic_of_another_gateway(page, cluster,
         other_client.put_object(Bucket="archive", Key=key, Body=bytes(OBJECT_SIZE))
         other_client.get_object(Bucket="archive", Key=key)["Body"].read()
         pattern = r"[KM]iB/s.*all gateways"
-        return all(re.search(pattern, get_total(name)) for name in ("Reads", "Writes"))
+        has_rates = all(re.search(pattern, get_total(name)) for name in ("Reads", "Writes"))
+        return has_rates and "to the first byte" in get_total("Reads")
 
     wait_until(is_traffic_shown, "gateway-0 shows the reads and writes of gateway-1")
-    assert re.search(r"Traffic .*/s read in .*/s written", cluster.run_command("status").stdout)
+    pattern = r"Traffic .*/s read in .*/s written; first bytes after [\d.]+ ms, p99 [\d.]+ ms"
+    wait_until(
+        lambda: is_traffic_shown() and re.search(pattern, cluster.run_command("status").stdout),
+        "the command shows them",
+    )
 
 
 @pytest.mark.parametrize(("width", "max_grid_height"), [(1280, 350), (360, 1300)])

@@ -289,6 +289,7 @@ fn spawn_traffic_sampler(
             &writer.written_bytes,
         ]
         .map(Clone::clone),
+        reader: reader.clone(),
     };
     tasks.spawn(sampler.record_reports(log.clone()));
     log

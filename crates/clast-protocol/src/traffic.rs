@@ -26,6 +26,10 @@ pub struct TrafficSample {
     /// The renewals of the gateway's lease so far, which date the sample without a clock.
     pub renewal_count: u64,
     pub rates: TrafficRates,
+    /// For each class of times to the first bytes of a read, its bound in microseconds and its count.
+    /// Empty before [`clast_rpc::FormatVersion::SHARED_LATENCIES`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub latency_counts: Vec<(u64, u64)>,
 }
 
 /// Stores `sample`, and returns the latest one of each gateway.

@@ -87,13 +87,15 @@ impl FormatVersion {
     pub const FOLLOWER_READS: Self = Self(29);
     /// The setting `tree_build_rate`, and the count of the files that a build of the trees has indexed.
     pub const TREE_BUILD_PROGRESS: Self = Self(29);
+    /// The traffic samples of gateways have the latencies of their reads.
+    pub const SHARED_LATENCIES: Self = Self(30);
 
     /// The oldest version in which a cluster runs. A peer that does not support it is refused, so a
     /// gateway activates it without asking. Earlier versions remain only in stored data and logs.
     pub const OLDEST_RUNNING: Self = Self::V18;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::FOLLOWER_READS;
+    pub const LATEST: Self = Self::SHARED_LATENCIES;
 }
 
 impl fmt::Display for FormatVersion {

@@ -51,7 +51,7 @@ export function renderPlots(activity, traffic) {
       "inter-site": "cross_site_repair_byte_rate",
       restored: "restored_byte_rate",
     }),
-    createPlot(activity, "Time to first byte", "this gateway", formatDuration, {
+    createPlot(traffic, "Time to first byte", "cluster", formatDuration, {
       median: "latency_p50_seconds",
       p99: "latency_p99_seconds",
     }),

@@ -67,6 +67,7 @@ function renderTotals(status) {
       "Reads",
       traffic ? formatByteRate(traffic.read_byte_rate) : "–",
       traffic && `${formatNumber(traffic.read_rate)} requests/s`,
+      traffic?.latency_p99_seconds && `p99 ${formatDuration(traffic.latency_p99_seconds)} to the first byte`,
       traffic?.failed_read_rate && markFault(`${formatNumber(traffic.failed_read_rate)} failures/s`),
       trafficScope,
     ),

@@ -76,6 +76,7 @@ impl ActivityLog {
             ]
         };
         let (mut totals, mut view) = (read_totals(), cluster.get_view());
+        let mut latencies = metrics.get_latencies();
         loop {
             let start_time = Instant::now();
             tokio::time::sleep(SAMPLE_INTERVAL).await;
@@ -92,7 +93,8 @@ impl ActivityLog {
             ] = std::array::from_fn(|index| {
                 totals[index].saturating_sub(previous[index]) as f64 / seconds
             });
-            let [latency_p50_seconds, latency_p99_seconds] = metrics.take_latencies([0.5, 0.99]);
+            let [latency_p50_seconds, latency_p99_seconds] =
+                (latencies.advance_to(metrics.get_latencies())).compute_quantiles();
             let active_transfer_count = count_active_transfers(cluster.profile, &view);
             let mut samples = self.samples.lock();
             if samples.len() == MAX_SAMPLE_COUNT {

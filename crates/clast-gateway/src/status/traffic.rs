@@ -7,8 +7,9 @@ use std::time::Duration;
 use clast_metadata::{ClusterView, ClusterWatcher};
 use clast_planner::{GatewaySession, Timestamp};
 use clast_protocol::{ExchangeTraffic, TrafficRates, TrafficSample};
-use clast_rpc::{Bundle, Client, Payload};
+use clast_rpc::{Bundle, Client, FormatVersion, Payload};
 use clast_runtime::cluster::get_peer;
+use clast_stripes::read::{LatencyHistogram, Reader};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -30,6 +31,9 @@ pub struct TrafficReport {
     /// The sums over the gateways that reported.
     #[serde(flatten)]
     pub rates: TrafficRates,
+    /// Quantiles of the time to the first verified bytes, over the reads of those gateways.
+    pub latency_p50_seconds: Option<f64>,
+    pub latency_p99_seconds: Option<f64>,
     /// The number of gateways that hold a lease, but whose rates are unknown.
     pub missing_gateway_count: usize,
 }
@@ -52,12 +56,14 @@ pub(crate) struct TrafficSampler {
     pub cluster: ClusterWatcher,
     /// This gateway's totals, in the order of the fields of [`TrafficRates`].
     pub counters: [Counter; 4],
+    pub reader: Reader,
 }
 
 impl TrafficSampler {
     pub async fn record_reports(self, log: TrafficLog) {
         let read_totals = || (Instant::now(), self.counters.each_ref().map(Counter::get));
-        let mut current = read_totals();
+        let (mut current, metrics) = (read_totals(), self.reader.metrics());
+        let mut total_latencies = metrics.get_latencies();
         loop {
             tokio::time::sleep(SAMPLE_INTERVAL).await;
             let (start_time, start_totals) = std::mem::replace(&mut current, read_totals());
@@ -68,6 +74,7 @@ impl TrafficSampler {
                 read_byte_rate,
                 written_byte_rate,
             ] = std::array::from_fn(|index| (totals[index] - start_totals[index]) as f64 / seconds);
+            let latencies = total_latencies.advance_to(metrics.get_latencies());
             let view = self.cluster.get_view();
             let record = view.get_gateway(self.session.gateway);
             let sample = TrafficSample {
@@ -78,6 +85,12 @@ impl TrafficSampler {
                     failed_read_rate,
                     read_byte_rate,
                     written_byte_rate,
+                },
+                latency_counts: match self.rpc.get_active_format()
+                    >= FormatVersion::SHARED_LATENCIES
+                {
+                    true => latencies.list_counts(),
+                    false => Vec::new(),
                 },
             };
             let report = sum_samples(&view, &self.exchange_samples(&view, sample).await);
@@ -124,13 +137,17 @@ fn sum_samples(view: &ClusterView, samples: &[TrafficSample]) -> TrafficReport {
         time_ms: Timestamp::now().0,
         ..TrafficReport::default()
     };
+    let mut latencies = LatencyHistogram::default();
     for record in view.gateways().filter(|record| record.is_live) {
         let recent_samples = samples.iter().filter(|sample| {
             sample.session == record.session
                 && sample.renewal_count + MAX_SAMPLE_AGE >= record.renewal_count
         });
-        let Some(TrafficSample { rates, .. }) =
-            recent_samples.max_by_key(|sample| sample.renewal_count)
+        let Some(TrafficSample {
+            rates,
+            latency_counts,
+            ..
+        }) = recent_samples.max_by_key(|sample| sample.renewal_count)
         else {
             report.missing_gateway_count += 1;
             continue;
@@ -139,6 +156,8 @@ fn sum_samples(view: &ClusterView, samples: &[TrafficSample]) -> TrafficReport {
         report.rates.failed_read_rate += rates.failed_read_rate;
         report.rates.read_byte_rate += rates.read_byte_rate;
         report.rates.written_byte_rate += rates.written_byte_rate;
+        latencies.add_counts(latency_counts);
     }
+    [report.latency_p50_seconds, report.latency_p99_seconds] = latencies.compute_quantiles();
     report
 }

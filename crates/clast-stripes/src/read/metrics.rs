@@ -9,10 +9,9 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 
+use super::latency::LatencyHistogram;
 use super::timing::FetchTimes;
 use super::{ReadError, ReadStream};
-
-const MAX_LATENCY_MICROSECONDS: u64 = 600_000_000;
 
 /// Why a run was requested from a node.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,8 +40,7 @@ const CAUSE_LABELS: [&str; 6] = [
 pub struct ReadMetrics {
     fetched_runs: [Counter; CAUSE_LABELS.len()],
     latencies: Histogram,
-    /// In microseconds, since the last call of `take_latencies`.
-    recent_latencies: Mutex<hdrhistogram::Histogram<u32>>,
+    total_latencies: Mutex<LatencyHistogram>,
     pub(super) fetch_times: FetchTimes,
     pub manifest_latencies: Histogram,
     pub requests: Counter,
@@ -70,7 +68,6 @@ impl ReadMetrics {
         let latencies = Histogram::new(exponential_buckets(0.25 / 1024.0, 2.0, 18));
         let help = "Time until the first bytes of a read were verified";
         registry.register("first_byte_seconds", help, latencies.clone());
-        let recent_latencies = hdrhistogram::Histogram::new_with_max(MAX_LATENCY_MICROSECONDS, 2);
         let manifest_latencies = Histogram::new(exponential_buckets(1e-3, 2.0, 13));
         let help = "Time for which a GetObject request waited for its manifest";
         registry.register("manifest_seconds", help, manifest_latencies.clone());
@@ -83,7 +80,7 @@ impl ReadMetrics {
         Self {
             fetched_runs: CAUSE_LABELS.map(|label| runs.get_or_create(&[("cause", label)]).clone()),
             latencies,
-            recent_latencies: Mutex::new(recent_latencies.expect("the bounds are valid")),
+            total_latencies: Mutex::default(),
             fetch_times: FetchTimes::register_in(registry),
             manifest_latencies,
             requests: registry.add_metric("requests", "Reads of a byte range"),
@@ -137,9 +134,7 @@ impl ReadMetrics {
             self.failures.inc();
         })?;
         self.latencies.observe(latency.as_secs_f64());
-        self.recent_latencies
-            .lock()
-            .saturating_record(latency.as_micros() as u64);
+        self.total_latencies.lock().record_latency(latency);
         Ok(self.count_stream(stream))
     }
 
@@ -154,16 +149,8 @@ impl ReadMetrics {
         }))
     }
 
-    /// Returns `quantiles`, in seconds, of the latencies since the previous call.
-    pub fn take_latencies<const COUNT: usize>(
-        &self,
-        quantiles: [f64; COUNT],
-    ) -> [Option<f64>; COUNT] {
-        let mut latencies = self.recent_latencies.lock();
-        let seconds = quantiles.map(|quantile| {
-            (!latencies.is_empty()).then(|| latencies.value_at_quantile(quantile) as f64 / 1e6)
-        });
-        latencies.reset();
-        seconds
+    /// Returns the times to the first bytes of all reads so far.
+    pub fn get_latencies(&self) -> LatencyHistogram {
+        self.total_latencies.lock().clone()
     }
 }

@@ -32,6 +32,7 @@ mod fetch;
 mod fragments;
 mod hedge;
 mod holders;
+mod latency;
 mod memory;
 mod metrics;
 mod recoded;
@@ -66,6 +67,7 @@ use prometheus_client::registry::Registry;
 
 pub use self::disk_cache::DiskCacheConfig;
 pub use self::export::ExportError;
+pub use self::latency::LatencyHistogram;
 pub use self::replacement::is_released;
 pub use self::stream::RangeEnd;
 pub use self::window::get_record_range;

@@ -139,6 +139,13 @@ impl Report for TrafficReport {
             self.rates.read_rate,
             ByteSize(self.rates.written_byte_rate as u64)
         )?;
+        if let (Some(median), Some(p99)) = (self.latency_p50_seconds, self.latency_p99_seconds) {
+            let (median, p99) = (1e3 * median, 1e3 * p99);
+            write!(
+                output,
+                "; first bytes after {median:.1} ms, p99 {p99:.1} ms"
+            )?;
+        }
         match self.missing_gateway_count {
             0 => writeln!(output),
             count => writeln!(output, "; {count} of the gateways did not report"),
