@@ -110,6 +110,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Placement and repair on the grid](grid-repair.md)
 - [Nodes admit repair streams](repair-admission.md)
 - [One health table, and writes around slow holders](health-table.md)
+- [One rule for hedges](hedge-rule.md)
 
 ## Integrity and the release of space
 
