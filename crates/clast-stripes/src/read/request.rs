@@ -35,6 +35,10 @@ const MIN_OPEN_REQUEST_COUNT: u32 = 4;
 /// disks to choose. It is about one read, because a higher cost leaves those disks underused.
 const DAMAGED_SITE_COST: Duration = Duration::from_millis(15);
 
+/// The weight of the congestion delay in the cost of a source. On a full link, every further run
+/// displaces another, and latencies are so uneven that a tenth of the fetches take four times the mean.
+const CONGESTION_COST_FACTOR: u32 = 4;
+
 /// The holders of one window, according to one view of the cluster.
 pub(super) struct RecordSource<'a> {
     pub cluster: &'a ClusterHandle,
@@ -213,8 +217,8 @@ impl Holders for RecordSource<'_> {
         };
         let damaged_sites = Vec::from_iter(slots.clone().filter(is_unavailable).map(get_site));
         // The queues of links and processors, which no disk reports.
-        let congestion_cost =
-            (self.peer_health.get_congestion_delay()).saturating_sub(CONGESTION_THRESHOLD);
+        let congestion_cost = CONGESTION_COST_FACTOR
+            * (self.peer_health.get_congestion_delay()).saturating_sub(CONGESTION_THRESHOLD);
         let estimate_cost = |slot| {
             let is_site_damaged = damaged_sites.contains(&get_site(slot));
             self.get_load(slot).estimate_delay()
