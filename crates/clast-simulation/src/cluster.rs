@@ -98,6 +98,8 @@ pub struct Cluster {
     pub corrupted_nodes: RefCell<BTreeSet<String>>,
     /// The ranges that were marked as unreferenced and undecodable when `cluster` was lost.
     pub unreferenced_holes: RefCell<BTreeMap<VolumeId, RangeSet>>,
+    /// The committed length of each volume when `cluster` was lost, until its recovery.
+    pub lost_lengths: RefCell<BTreeMap<VolumeId, u64>>,
     /// The nodes that may be quarantined.
     pub dishonest_nodes: RefCell<BTreeSet<String>>,
     /// When a node was last killed or a slot file damaged.
@@ -164,6 +166,7 @@ impl Cluster {
             damaged_nodes: RefCell::default(),
             corrupted_nodes: RefCell::default(),
             unreferenced_holes: RefCell::default(),
+            lost_lengths: RefCell::default(),
             dishonest_nodes: RefCell::default(),
             last_loss_time: Cell::default(),
             has_accepted_loss: Cell::default(),

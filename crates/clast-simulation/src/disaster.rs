@@ -182,17 +182,22 @@ impl Schedule {
                 .entry(volume.id)
                 .or_default())
             .extend(find_unreferenced_holes(cluster.profile, volume).iter());
+            let mut lengths = cluster.lost_lengths.borrow_mut();
+            let length = lengths.entry(volume.id).or_default();
+            *length = volume.committed_length.max(*length);
         }
     }
 
-    /// Returns whether `losses` has only ranges that were undecodable and marked before the disaster.
-    /// Without its mark, such a manifest copy looks like one that was lost.
+    /// Returns whether `losses` has only ranges that were undecodable and marked before the disaster, or
+    /// that were never committed. Without the volume table, such a manifest copy looks like one that was lost.
     fn has_only_known_holes(self, losses: &Losses) -> bool {
         let holes = self.cluster.unreferenced_holes.borrow();
+        let lengths = self.cluster.lost_lengths.borrow();
         let mut unknown_losses = losses.clone();
         unknown_losses.unreadable_ranges.retain(|range| {
-            !(holes.get(&range.volume))
-                .is_some_and(|holes| holes.find_gaps(range.start..range.end).is_empty())
+            (lengths.get(&range.volume)).is_none_or(|&length| range.start < length)
+                && !(holes.get(&range.volume))
+                    .is_some_and(|holes| holes.find_gaps(range.start..range.end).is_empty())
         });
         unknown_losses.is_empty()
     }
@@ -216,6 +221,7 @@ impl Schedule {
                 "the groups stay closed"
             );
         }
+        self.cluster.lost_lengths.borrow_mut().clear();
         Ok(())
     }
 
