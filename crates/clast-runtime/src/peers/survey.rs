@@ -128,6 +128,10 @@ impl HealthTable {
         for (site, lag) in site_lags {
             if lag >= SLOW_LAG.max(SITE_LAG_FACTOR * typical_lag) {
                 let previous = self.slow_sites.get(&site).copied();
+                // The site's holders have raised the tail, which would keep stripes waiting for them.
+                if find_active(previous.as_ref(), now).is_none() {
+                    self.append_tail = None;
+                }
                 let fault = Fault::from_observation(previous, SLOW_DURATION, lag, now);
                 self.slow_sites.insert(site, fault);
             }

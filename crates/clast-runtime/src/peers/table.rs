@@ -105,7 +105,7 @@ pub(super) struct HealthTable {
     pub typical_probe_latency: Duration,
     /// Of short and of long reads.
     typical_latencies: [TypicalLatency; 2],
-    append_tail: Option<(Instant, Duration)>,
+    pub append_tail: Option<(Instant, Duration)>,
     pub congestion: CongestionMeter,
     pub silences: SilenceMeter,
     pub transfers: TransferMonitor,

@@ -303,6 +303,16 @@ fn site_that_loses_packets_is_slow_and_random_pauses_are_not() {
 }
 
 #[test]
+fn site_that_becomes_slow_no_longer_counts_in_the_append_tail() {
+    let mut fixture = Fixture::new();
+    (0..2).for_each(|_| fixture.append_runs(|id| if id / 10 == 2 { 4000 } else { 50 }));
+    assert!(fixture.table.get_append_tail(fixture.now) > from_ms(3000));
+    fixture.run_surveys(1, |_| 30);
+    assert_eq!(fixture.list_suspects(), Vec::from_iter(20..30));
+    assert_eq!(fixture.table.get_append_tail(fixture.now), Duration::ZERO);
+}
+
+#[test]
 fn three_silent_nodes_get_their_site_probed_but_do_not_make_it_slow() {
     let mut fixture = Fixture::new();
     for id in 20..23 {
