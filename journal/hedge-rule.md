@@ -34,4 +34,32 @@ request waits for the disks, so its latency says nothing about a link.
 
 ## Measurements
 
-All runs are of `benchmarks/run_testbed.py` with 60 nodes, once each, in release builds without LTO on a busy 32-core machine. Runs of `main` have slowed clocks.
+Each figure is one run of `benchmarks/run_testbed.py` with 60 nodes, in a release build without LTO, on a 32-core machine with a load average of 150 to 300. Runs of `main --tenth` lasted 12 or 20 s,
+with clocks slowed 3 to 6 times. Seven further runs were discarded, because their threads waited 2 to 9 ms for a processor. **The parts of the rule were not measured one by one.**
+
+| Scenario | Figure | Before | With the rule |
+|---|---|---|---|
+| `--rate 1100` | p99; disk ms per read | 138 ms; 34.4 | 171 ms; 34.6 |
+| | Median of the seconds' p99 | 133 ms | 128 ms |
+| `--rate 900 --stall-percent 1` | p99; late reads | 241 ms; 164 | 174 ms; 19 |
+| `--rate 600 --stall-percent 5` | p99 | 350 ms (*) | 250 ms |
+| | Hedged runs per direct one | | 25% |
+| | Upload median; p99 | 3.2; 8.0 s (*) | 2.3; 6.3 s, against 1.1; 4.5 s at 500 without stalls |
+| `--rate 500` | p99 of the worst second | | 113 ms |
+| `--whole-site --rate 550` | p99; of the worst second | | 128; 184 ms |
+| `overload-links`, in the overload | Reads/s; extra runs per direct one | 62; 78% (*) | 76; 19% |
+
+Both columns have the shared cache and the upload pacer, except the figures with (*), which are of `0472e70b`. Those gains are therefore not the rule's alone, although `overload-links` uses neither.
+At 1,100, the new run had two seconds in which the machine was the limit, so the testbed rejected it. Those seconds had nearly all its late reads and false hedges. At 900, the old run was close to that limit.
+
+On full links, the first version still hedged a tenth of the reads, because a fetch takes up to four times the mean delay. The congestion delay now counts four times in the cost of a source.
+
+The scenario of [slow links](health-table.md#measurements) ran in real time for 40 s:
+
+| Fault | Failed uploads | Slowest upload | Volumes | Read p99 | Named in the status after |
+|---|---|---|---|---|---|
+| Five nodes at 2 Mbit/s | 0 of 477 | 1.2 s | 18 | 256 ms | 10 s |
+| A site loses 40% | 0 of 288 | **21 s** | 26 | 334 ms | 10 s |
+| A site is paused, for 8 s | 0 of 142 | 2.0 s | 18 | 125 ms in the first 3 s | |
+
+The slow uploads all began in the first 3 s. One cause, found by reading, was that the site's holders raised the append tail before the site was noticed. The tail is now forgotten then.
