@@ -14,6 +14,7 @@ mod fault;
 mod forecast;
 mod link;
 mod prober;
+mod silence;
 mod survey;
 mod table;
 #[cfg(test)]
@@ -33,8 +34,9 @@ use tokio::time::{Instant, sleep};
 use self::disk::DiskKey;
 pub use self::disk::DiskLoad;
 pub use self::fault::Role;
-pub use self::forecast::{Forecast, MAX_SILENCE, PendingRead};
+pub use self::forecast::{Forecast, PendingRead};
 use self::link::Transfer;
+pub use self::silence::MAX_SILENCE;
 pub use self::survey::{SlowComponent, SlowReport};
 pub use self::table::{AppendResponse, SILENCE_THRESHOLD};
 use self::table::{HealthTable, compute_network_time};

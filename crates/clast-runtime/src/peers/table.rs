@@ -11,8 +11,8 @@ use tokio::time::Instant;
 use super::congestion::CongestionMeter;
 use super::disk::{DiskKey, DiskLoad, DiskRecord};
 use super::fault::{Fault, Role};
-use super::forecast::SilenceMeter;
 use super::link::{LATE_LAG, Link, Transfer, TypicalLatency, is_long};
+use super::silence::SilenceMeter;
 use super::transfers::TransferMonitor;
 
 /// A node that is awaited, and has answered nothing for this long, gets a probe.
