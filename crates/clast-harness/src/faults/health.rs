@@ -162,6 +162,11 @@ impl Testbed {
                     group.leader.is_some() && voter_count == status.profile.voter_count(),
                     "{group:?} is incomplete"
                 );
+                // A wiped voter keeps its name until it is replaced, and the verdict may be skipped below.
+                ensure!(
+                    group.quorum_margin >= Some(status.profile.tolerance() as i64),
+                    "{group:?} would not survive the next round"
+                );
             }
             self.raft_groups = status.raft_groups;
             if self.undecodable_volume.is_some() {

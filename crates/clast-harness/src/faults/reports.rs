@@ -71,6 +71,7 @@ pub(super) struct RaftGroup {
     pub name: String,
     pub leader: Option<String>,
     pub voters: Vec<String>,
+    pub quorum_margin: Option<i64>,
 }
 
 impl RaftGroup {
