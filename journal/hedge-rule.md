@@ -53,6 +53,8 @@ Both columns have the shared cache and the upload pacer, except the figures with
 At 1,100, the new run had two seconds in which the machine was the limit, so the testbed rejected it. Those seconds had nearly all its late reads and false hedges. At 900, the old run was close to that limit.
 
 On full links, the first version still hedged a tenth of the reads, because a fetch takes up to four times the mean delay. The congestion delay now counts four times in the cost of a source.
+The overload then served **86 reads/s**, of the 88 that are needed, without any hedge. But the closed loop before it, which starts 120 reads at once, had 1.3 runs of global recoveries per read
+and refused 24 reads. So healthy holders still became suspect there, which costs no budget. The cause was not traced.
 
 The scenario of [slow links](health-table.md#measurements) ran in real time for 40 s:
 
@@ -62,4 +64,5 @@ The scenario of [slow links](health-table.md#measurements) ran in real time for 
 | A site loses 40% | 0 of 288 | **21 s** | 26 | 334 ms | 10 s |
 | A site is paused, for 8 s | 0 of 142 | 2.0 s | 18 | 125 ms in the first 3 s | |
 
-The slow uploads all began in the first 3 s. One cause, found by reading, was that the site's holders raised the append tail before the site was noticed. The tail is now forgotten then.
+The slow uploads all began in the first 3 s. One cause, found by reading, was that the site's holders raised the append tail before the site was noticed. The tail is now forgotten then,
+and one more run had a slowest upload of 13 s. Earlier runs had 16 s, so that gain is within the noise.
