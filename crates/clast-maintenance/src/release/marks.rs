@@ -59,40 +59,20 @@ pub(super) async fn verify_marks(
     Ok(confirmed)
 }
 
-/// Returns the marked ranges of `volume` that no returning holder can need. Below `min_releasable_volume`,
-/// such a holder may bring a key that refers to any range which all known files together can decode.
-pub(super) fn find_releasable_ranges(
-    profile: Profile,
-    min_releasable_volume: VolumeId,
-    volume: &Volume,
-) -> RangeSet {
-    if volume.id >= min_releasable_volume {
-        return volume.unreferenced.clone();
-    }
-    if volume.is_unreconciled() || !volume.salvaged_files.is_empty() {
-        return RangeSet::default();
-    }
-    let mut volume = volume.clone();
-    for file in &volume.retained_files {
-        let damaged = &mut volume.slots[file.slot.as_usize()].damaged;
-        *damaged = damaged.difference(&file.ranges);
-    }
-    find_unreferenced_holes(profile, &volume)
-}
-
 /// Returns the status notice about the marked ranges that may be released, if there are any.
 pub fn describe_marked_volumes(profile: Profile, view: &ClusterView) -> Option<String> {
     let min_volume = view.find_min_releasable_volume();
     let volumes = view.volumes().filter(|volume| {
         !volume.unreferenced.is_empty()
             && (volume.id >= min_volume
-                // Only the release finds out whether retained files can decode these.
+                // Only the release finds out whether retained or salvaged files can decode these.
                 || !(volume.is_unreconciled() || find_unreferenced_holes(profile, volume).is_empty()))
     });
     let ids = format_names(&Vec::from_iter(volumes.map(|volume| volume.id.to_string())))?;
     Some(format!(
         "No file seems to refer to some ranges of these volumes: {ids}. They are kept, and the \
-         verdict skips them. `clast volume release-unreferenced ID` frees them permanently."
+         verdict skips them. `clast volume release-unreferenced ID` frees them permanently, \
+         except those from before a recovery that the slot files may be able to decode."
     ))
 }
 
@@ -146,40 +126,5 @@ pub(super) async fn run_mark_verifier(cluster: Arc<ClusterHandle>) {
             schedules.insert(volume.id, schedule);
         }
         sleep(get_sweep_pause(&view) + now.elapsed()).await;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use clast_planner::{Generation, NodeId, RetainedFile, Slot, SlotIndex};
-
-    use super::*;
-
-    #[test]
-    fn volume_below_the_minimum_releases_only_what_no_file_can_decode() {
-        let profile = Profile::SMALL;
-        let matrix = clast_codec::draw_certified_matrix(profile.group_layout(), &mut rand::rng());
-        let slot = Slot {
-            damaged: vec![(10, 30)].into(),
-            ..Slot::new(NodeId(1), Generation(2))
-        };
-        let slots = vec![slot; profile.group_layout().slot_count()];
-        let mut volume = Volume {
-            committed_length: 40,
-            unreferenced: vec![(0, 30)].into(),
-            retained_files: Vec::from_iter((0..9).map(|index| RetainedFile {
-                slot: SlotIndex(index),
-                node: NodeId(2),
-                generation: Generation(1),
-                ranges: vec![(if index == 0 { 10 } else { 20 }, 30)].into(),
-            })),
-            ..Volume::new(VolumeId(5), Arc::new(matrix), slots)
-        };
-        let find_ranges =
-            |id, volume: &Volume| find_releasable_ranges(profile, VolumeId(id), volume);
-        assert_eq!(find_ranges(5, &volume), volume.unreferenced);
-        assert_eq!(find_ranges(6, &volume), vec![(10, 20)].into());
-        volume.unreconciled = true;
-        assert!(find_ranges(6, &volume).is_empty());
     }
 }

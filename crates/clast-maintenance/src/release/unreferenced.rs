@@ -12,8 +12,8 @@ use clast_runtime::names::format_names;
 use serde::{Deserialize, Serialize};
 
 use super::deallocation::deallocate_ranges;
-use super::holes::add_audited_holes;
-use super::marks::{find_releasable_ranges, verify_marks};
+use super::holes::find_audited_holes;
+use super::marks::verify_marks;
 use super::references::{find_marked_replacements, replace_manifest_copies};
 
 /// The options of a release.
@@ -86,17 +86,17 @@ impl RangeReleaser {
             if verify_marks(cluster, &volume).await? != volume.unreferenced {
                 continue;
             }
-            let min_volume = view.find_min_releasable_volume();
-            let mut audited = volume.clone();
-            if (may_lack_keys || id < min_volume) && !volume.is_unreconciled() {
-                let marks = &volume.unreferenced;
-                audited = add_audited_holes(cluster, view.topology(), &volume, marks).await;
+            // A returning holder may bring a key that refers to any decodable range of such a volume.
+            let is_protected = id < view.find_min_releasable_volume();
+            let mut releasable = volume.unreferenced.clone();
+            if is_protected || may_lack_keys {
+                let view = cluster.refresh_view().await?;
+                releasable =
+                    find_audited_holes(cluster, view.topology(), &volume, may_lack_keys).await;
             }
-            let mut releasable = find_releasable_ranges(cluster.profile, min_volume, &audited);
-            let kept = volume.unreferenced.difference(&releasable);
-            self.acknowledge_kept_ranges(&view, &volume, &kept).await?;
-            if may_lack_keys {
-                releasable = find_releasable_ranges(cluster.profile, VolumeId(u64::MAX), &audited);
+            if is_protected {
+                let kept = volume.unreferenced.difference(&releasable);
+                self.acknowledge_kept_ranges(&view, &volume, &kept).await?;
             }
             if releasable.is_empty() {
                 return Ok(());

@@ -2,7 +2,7 @@
 
 use clast_gateway::status::VolumeReport;
 use clast_metadata::{MetadataError, Rejection};
-use clast_planner::{RangeSet, VolumeId};
+use clast_planner::{Generation, NodeId, RangeSet, SalvagedFile, SlotFileId, SlotIndex, VolumeId};
 
 use super::histories::{RaftBackup, connect_as_gateway, lose_metadata};
 use super::returning_holders::{accept_data_loss, wait_for_verdict};
@@ -141,6 +141,89 @@ async fn range_is_kept_for_a_key_in_a_volume_of_which_the_recovery_found_no_trac
         (client.get_object(BUCKET, "large").await).is_ok_and(|bytes| bytes == content)
     })
     .await;
+}
+
+#[cfg(feature = "fault-injection")]
+#[tokio::test]
+async fn range_is_kept_only_for_superseded_files_that_may_exist() {
+    let cluster = start_cluster(&OPTIONS).await;
+    let (client, nodes) = (cluster.create_client(0), list_running_nodes(&cluster));
+    let earlier_volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
+    let upload = client.create_upload(BUCKET, "open").await.unwrap();
+    let part = client.upload_part(BUCKET, "open", &upload, 1, generate_long_part());
+    part.await.unwrap();
+    lose_metadata(&cluster, &["identity.toml", "history"]);
+    accept_data_loss(&cluster, &nodes).await;
+    cluster.run_dev("start", &["gateway-0"]);
+    wait_for_verdict(&cluster, "safe").await;
+    let volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
+    let mut part_ranges = volumes.iter().filter_map(|report| {
+        let earlier = earlier_volumes.iter().find(|volume| volume.id == report.id);
+        let start = earlier.map_or(0, |volume| volume.committed_length);
+        (start < report.committed_length)
+            .then_some((VolumeId(report.id), start..report.committed_length))
+    });
+    let (id, range) = part_ranges.next().unwrap();
+    let (_, _, metadata) = connect_as_gateway(&cluster, "node-0");
+    wait_until("the part is marked", async || {
+        let volume = metadata.get_volume(id).await.unwrap();
+        let ranges = RangeSet::from_iter([range.clone()]);
+        (metadata.set_unreferenced_marks(&volume, ranges, true).await).is_ok()
+    })
+    .await;
+    let report = &fetch_volume(&cluster, id.0).await;
+    let volume = metadata.get_volume(id).await.unwrap();
+
+    // Two slots keep their records. The slot and the salvaged file of one node complete the rank.
+    let indices = [0, 1, 3, 4];
+    assert!(volume.matrix.is_decodable_from(indices));
+    let [_, _, holder_index, salvaged_index] = indices;
+    for index in 2..9 {
+        for range in &report.unreferenced {
+            let zeros = vec![0; (range.end - range.start) as usize];
+            let path = get_slot_path(&cluster, report, index);
+            crate::slot_files::overwrite_records(&path, range.start as usize, &zeros);
+        }
+    }
+    let holder = volume.slots[holder_index].node;
+    let unknown_files = (0..5).map(|index| (index, NodeId::default()));
+    let deleted_files = [
+        (salvaged_index, holder),
+        (holder_index, volume.slots[0].node),
+        (salvaged_index, volume.slots[1].node),
+    ];
+    for (index, node) in unknown_files.chain(deleted_files) {
+        let id = SlotFileId {
+            generation: Generation(1),
+            ..volume.get_slot_file(SlotIndex(index.try_into().unwrap()))
+        };
+        let row = volume.matrix.row(index).to_vec();
+        (metadata
+            .add_salvaged_file(SalvagedFile { id, node, row })
+            .await)
+            .unwrap();
+    }
+
+    let release = ["volume", "release-unreferenced", &report.id.to_string()];
+    let holder_name = [report.slots[holder_index].node.as_str()];
+    cluster.run_dev("kill", &holder_name);
+    wait_until("the release has ended without the holder", async || {
+        cluster.try_command(&release).status.success()
+    })
+    .await;
+    let kept = fetch_volume(&cluster, report.id).await;
+    assert_eq!(
+        (&kept.unreferenced, kept.released),
+        (&report.unreferenced, vec![])
+    );
+
+    cluster.run_dev("start", &holder_name);
+    wait_until("the undecodable ranges are released", async || {
+        cluster.try_command(&release).status.success()
+            && fetch_volume(&cluster, report.id).await.released == report.unreferenced
+    })
+    .await;
+    verify_objects(&cluster, BUCKET, 0..4).await;
 }
 
 #[tokio::test]
