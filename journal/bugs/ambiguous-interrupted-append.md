@@ -11,7 +11,7 @@ The harness's check that a recovery within the tolerance reports nothing was the
 at which between 1 and 3 slots, and fewer than half, have ended, and another slot is absent, it passes `--accept-data-loss`. It still allows no absent or unreadable key afterwards, and any other report fails as before.
 Test of that rule: `only_a_tail_that_a_few_files_lack_beside_absent_holders_is_ambiguous`.
 
-The simulation has no such rule, and reported two variants. In seed 30119 of `960171f`, the three files without the record came from repairs, and the survivor knew them. A transfer ends at the committed length, which
+The simulation applies that rule too, to ranges that it knows to be uncommitted. Before that, it reported two variants. In seed 30119 of `960171f`, the three files without the record came from repairs, and the survivor knew them. A transfer ends at the committed length, which
 [a restored backup](../../docs/recovery.md#metadata-from-a-backup) can have reduced, so that does not show that the record was unacknowledged either. `known_issue_tail_that_few_replaced_slots_lack_is_no_loss` has these files.
 
 In seed 5007 of `575334b`, an earlier recovery had adopted the manifest copy, and the operator released it once five holders had shown that it was uncommitted. The collector deleted two of those five files, and the next

@@ -1,9 +1,11 @@
 //! The loss and recovery of Raft groups, with absent holders and stopped gateways.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clast_harness::faults::ViolationKind::{LostFile, NoRecovery};
+use clast_harness::faults::is_ambiguous_tail;
 use clast_planner::repair::find_unreferenced_holes;
 use clast_planner::{Membership, VolumeId};
 use clast_raft::GroupId;
@@ -16,7 +18,7 @@ use tokio::time::sleep;
 use crate::faults::{Schedule, change_membership};
 use crate::network::{has_had_faults_since, wait_for_calls};
 use crate::random::{choose_item, choose_items, draw_duration};
-use crate::slot_files::list_holders;
+use crate::slot_files::{list_file_lengths, list_holders};
 use crate::system::get_time;
 
 impl Schedule {
@@ -189,17 +191,30 @@ impl Schedule {
     }
 
     /// Returns whether `losses` has only ranges that were undecodable and marked before the disaster, or
-    /// that were never committed. Without the volume table, such a manifest copy looks like one that was lost.
+    /// ambiguous interrupted appends. Without the volume table, such a manifest copy looks like one that was lost.
     fn has_only_known_holes(self, losses: &Losses) -> bool {
         let holes = self.cluster.unreferenced_holes.borrow();
-        let lengths = self.cluster.lost_lengths.borrow();
         let mut unknown_losses = losses.clone();
         unknown_losses.unreadable_ranges.retain(|range| {
-            (lengths.get(&range.volume)).is_none_or(|&length| range.start < length)
+            !self.is_ambiguous_append(range.volume, range.start..range.end)
                 && !(holes.get(&range.volume))
                     .is_some_and(|holes| holes.find_gaps(range.start..range.end).is_empty())
         });
         unknown_losses.is_empty()
+    }
+
+    /// Returns whether `range` was never committed, and the running nodes' files cannot show that.
+    fn is_ambiguous_append(self, volume: VolumeId, range: Range<u64>) -> bool {
+        let (cluster, profile) = (self.cluster, self.cluster.profile);
+        let nodes = (cluster.nodes.iter()).filter(|name| cluster.get_process(name).is_alive());
+        let lengths = nodes.flat_map(|name| list_file_lengths(name, volume));
+        (cluster.lost_lengths.borrow().get(&volume)).is_some_and(|&length| range.start >= length)
+            && is_ambiguous_tail(
+                profile.min_slot_count(),
+                profile.tolerance(),
+                lengths,
+                range.end,
+            )
     }
 
     /// Accepts a loss only if the recovery reports one, which it may not if the absences are tolerated.

@@ -11,7 +11,7 @@ use clast_codec::Profile;
 use clast_metadata::ClusterView;
 use clast_node::forgery::Forgery;
 use clast_node::slot_header::{HEADER_LENGTH, format_file_name};
-use clast_planner::{ChunkAddress, SlotIndex, Volume};
+use clast_planner::{ChunkAddress, SlotIndex, Volume, VolumeId};
 use clast_protocol::record::{RECORD_ALIGNMENT, Record, get_record_length};
 
 use crate::cluster::get_data_directory;
@@ -61,6 +61,20 @@ pub fn read_image(name: &str) -> io::Result<DiskImage> {
     }
     image.sort();
     Ok(image)
+}
+
+/// Returns the slot index and the length of each file of `volume` on the node `name`.
+pub fn list_file_lengths(name: &str, volume: VolumeId) -> Vec<(usize, u64)> {
+    let parse_entry = |entry: fs::DirEntry| {
+        let file_name = entry.file_name().into_string().ok()?;
+        let (slot, _) = (file_name.strip_prefix(&format!("{}-", volume.0))?).split_once('-')?;
+        let length = entry.metadata().ok()?.len().saturating_sub(HEADER_LENGTH);
+        Some((slot.parse().ok()?, length))
+    };
+    let entries = fs::read_dir(get_volume_directory(name))
+        .into_iter()
+        .flatten();
+    Vec::from_iter(entries.flatten().filter_map(parse_entry))
 }
 
 /// Replaces the slot files of the stopped node `name`.

@@ -65,11 +65,14 @@ impl Testbed {
                     let file = files.iter().find(|file| file.volume == range.volume);
                     file.and_then(|file| self.profile.get_layout(file.layout))
                         .is_some_and(|layout| {
+                            let lengths = (files.iter())
+                                .filter(|file| file.volume == range.volume)
+                                .map(|file| (file.slot, file.length));
                             is_ambiguous_tail(
                                 layout.slot_count(),
                                 layout.tolerance(),
-                                &files,
-                                &range,
+                                lengths,
+                                range.end,
                             )
                         })
                 })
@@ -78,21 +81,21 @@ impl Testbed {
     }
 }
 
-/// Returns whether a slot has no file in `files`, between 1 and `tolerance` slots end before the end of
-/// `range`, and most of those in `files` reach it.
-fn is_ambiguous_tail(
+/// Returns whether a slot of a volume has no file, between 1 and `tolerance` slots end before `end_offset`,
+/// and most of those with a file reach it. `file_lengths` has the slot index and the length of each file.
+pub fn is_ambiguous_tail(
     slot_count: usize,
     tolerance: usize,
-    files: &[StoredFile],
-    range: &UnreadableRange,
+    file_lengths: impl IntoIterator<Item = (usize, u64)>,
+    end_offset: u64,
 ) -> bool {
     let mut slot_lengths = BTreeMap::new();
-    for file in files.iter().filter(|file| file.volume == range.volume) {
-        let length = slot_lengths.entry(file.slot).or_default();
-        *length = file.length.max(*length);
+    for (slot, file_length) in file_lengths {
+        let length = slot_lengths.entry(slot).or_default();
+        *length = file_length.max(*length);
     }
     let lengths = slot_lengths.values();
-    let short_count = lengths.filter(|&&length| length < range.end).count();
+    let short_count = lengths.filter(|&&length| length < end_offset).count();
     slot_lengths.len() < slot_count
         && (1..=tolerance).contains(&short_count)
         && 2 * short_count < slot_lengths.len()
@@ -104,10 +107,6 @@ mod tests {
 
     #[test]
     fn only_a_tail_that_a_few_files_lack_beside_absent_holders_is_ambiguous() {
-        let range = UnreadableRange {
-            volume: 1,
-            end: 1024,
-        };
         for (short_count, file_count, expected) in [
             (2, 6, true),
             (0, 6, false),
@@ -115,13 +114,9 @@ mod tests {
             (4, 8, false),
             (2, 9, false),
         ] {
-            let files = Vec::from_iter((0..file_count).map(|slot| StoredFile {
-                layout: LayoutKind::Groups,
-                volume: 1,
-                slot,
-                length: if slot < short_count { 512 } else { 1024 },
-            }));
-            let is_ambiguous = is_ambiguous_tail(9, 3, &files, &range);
+            let lengths =
+                (0..file_count).map(|slot| (slot, if slot < short_count { 512 } else { 1024 }));
+            let is_ambiguous = is_ambiguous_tail(9, 3, lengths, 1024);
             assert_eq!(is_ambiguous, expected, "{short_count} of {file_count}");
         }
     }

@@ -42,6 +42,7 @@ use parking_lot::Mutex;
 
 pub use self::checker::{Violation, ViolationKind};
 pub use self::history::{Event, History};
+pub use self::interrupted_appends::is_ambiguous_tail;
 pub use self::plan::{Fault, FaultKind, draw_rounds};
 pub use self::schedule::{Outcome, Schedule};
 
