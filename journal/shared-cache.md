@@ -45,3 +45,30 @@ All runs have emulated disks and links and slowed clocks, on a 32-core machine.
 | MB between sites per read | 3.68 | 4.01, 3.92 | 3.93 |
 
 The cost is 7% more bytes between sites, because a hit is now usually in another site. What remained of the tail was [on the links](upload-pacing.md).
+
+## The main job at full size
+
+`main --full-size --rate 12000`, slowed 18 times, with the first version and without [pacing](upload-pacing.md). The testbed ran at a real-time priority beside compilers, and its threads waited at most 0.005 ms for a processor.
+
+| | Measured | Limit |
+|---|---|---|
+| Result | **Failed**, with 367 refused reads where 360 are allowed | 20,800 reads/s: 580 disks at a seek and 4 MiB for each read |
+| Reads: median, p90, p99, ms | 62, 121, 233 | 43: a round trip, a seek and 1 MiB |
+| Fastest 90%, ms: disk queue + service + link | 23 + 17 + 29 | |
+| Slowest 1%, the same, and waiting for a failed holder | 142 + 15 + 92 + 11 | |
+| Share of the slowest 1% that five nodes caused | 23% | |
+| Runs per read: direct, local recovery, hedge | 1.82, 0.11, 0.02 | 1 |
+| Disk ms per read; 42 without sharing | 33.5 | 27.9 |
+| Each disk busy: p10, median, p90, highest, % | 55, 68, 80, 94 | |
+| Between sites; server CPU, per read | 3.9 MB; 13.0 ms | |
+| Uploads: median, p99, s | 1.1, 9.3 | |
+| Repair of 1.7 GB, from the failure: half, 90%, all, s | 10.8, 14.4, 17.3 | 5.1: the delay, and writing the slots |
+
+All refusals fell in the three seconds that [the first version](#what-failed) made worse. Three further runs of later builds **failed and were rejected**, because the machine was the limit:
+
+| Build; factor | Why it was rejected | Outcome |
+|---|---|---|
+| As built, with pacing; 15 | Other testbeds at the same priority took the processors from the ninth second on | 53,000 refusals. Gateways suspected healthy nodes, and read 0.75 runs per read for global recoveries |
+| `d03ddb3f`; 12, two runs on another VM | A thread was saturated, and a read took 22 to 25 CPU ms there | 3,200 and 39,000 refusals, and a failed upload in the first |
+
+`568e92a2`, which has no shared cache, failed and was rejected in three shorter runs that alternated with those two. A factor of 12 is too low for this rate.
