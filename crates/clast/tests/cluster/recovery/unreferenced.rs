@@ -2,7 +2,7 @@
 
 use clast_gateway::status::VolumeReport;
 use clast_metadata::{MetadataError, Rejection};
-use clast_planner::{Generation, NodeId, RangeSet, SalvagedFile, SlotFileId, SlotIndex, VolumeId};
+use clast_planner::{RangeSet, VolumeId};
 
 use super::histories::{RaftBackup, connect_as_gateway, lose_metadata};
 use super::returning_holders::{accept_data_loss, wait_for_verdict};
@@ -146,6 +146,8 @@ async fn range_is_kept_for_a_key_in_a_volume_of_which_the_recovery_found_no_trac
 #[cfg(feature = "fault-injection")]
 #[tokio::test]
 async fn range_is_kept_only_for_superseded_files_that_may_exist() {
+    use clast_planner::{Generation, NodeId, SalvagedFile, SlotFileId, SlotIndex};
+
     let cluster = start_cluster(&OPTIONS).await;
     let (client, nodes) = (cluster.create_client(0), list_running_nodes(&cluster));
     let earlier_volumes: Vec<VolumeReport> = cluster.get_report("volumes", &[]).await;
