@@ -4,6 +4,7 @@ The small profile has three groups of three slots. It survives the loss of one g
 """
 
 import itertools
+from contextlib import contextmanager
 
 import pytest
 
@@ -26,11 +27,24 @@ FIRST_GROUP, LAST_GROUP, ALL_SLOTS = range(3), range(6, 9), range(9)
 NETWORK_NUMBERS = itertools.count(10)
 
 
-@pytest.fixture(scope="module")
-def cluster(start_small_cluster):
+@contextmanager
+def start_cluster(start_small_cluster):
     options = ["--cache-size", "0", "--repair-delay", "10m", "--site-outage-delay", "10m"]
     with start_small_cluster(*options) as cluster:
         cluster.get_report("cluster", "set", "--rebalance", "off")
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(start_small_cluster):
+    with start_cluster(start_small_cluster) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def idle_cluster(start_small_cluster):
+    """A cluster in which no repair or rewrite of another test adds records."""
+    with start_cluster(start_small_cluster) as cluster:
         yield cluster
 
 
@@ -207,7 +221,8 @@ def test_acknowledgement_after_undetected_corruption(cluster, client, bucket, da
     assert read_object(cluster.create_client(1, NO_RETRIES), bucket, "key") == data
 
 
-def test_put_and_verify_commands_check_the_stored_file(cluster, archive, data, tmp_path):
+def test_put_and_verify_commands_check_the_stored_file(idle_cluster, data, tmp_path):
+    cluster, archive = idle_cluster, Archive(idle_cluster, str(next(NETWORK_NUMBERS)))
     path, url = tmp_path / "key", f"s3://{archive.bucket}/key"
     path.write_bytes(data)
     with collect_new_records(cluster) as records:
