@@ -67,7 +67,9 @@ Repeated with the machine 40% busy, the same command **passed**: a median of 65 
 
 The old program was overloaded, so its costs per read are lower than at a rate that it carries. What the layout and the depth each gain alone has not been measured, nor have other kinds of reads on the grid.
 
-## What stands in the way of 12,000
+## What stood in the way of 12,000
+
+The [shared cache](shared-cache.md) and [pacing](upload-pacing.md) followed from this list.
 
 - **Uneven disks.** At 10,000 reads/s the median disk is 71% busy and a tenth exceed 88%. At 12,000, by proportion, a quarter would be saturated, and detours have nowhere to go.
 - **Twelve caches hold the same file and a half.** If each run had one gateway, they would hold 18 files, which have about 30% of the reads instead of 9%, and include every file that makes a disk stand out.

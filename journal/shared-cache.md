@@ -48,23 +48,26 @@ The cost is 7% more bytes between sites, because a hit is now usually in another
 
 ## The main job at full size
 
-`main --full-size --rate 12000`, slowed 18 times, with the first version and without [pacing](upload-pacing.md). The testbed ran at a real-time priority beside compilers, and its threads waited at most 0.005 ms for a processor.
+`main --full-size --rate 12000`, one run each. The testbed ran at a real-time priority beside compilers and tests, and its threads waited at most 0.007 ms for a processor.
+The second build also has [pacing](upload-pacing.md), the [hedge rule](hedge-rule.md) and [admission of repairs](repair-admission.md), whose gains were not separated at this size.
 
-| | Measured | Limit |
-|---|---|---|
-| Result | **Failed**, with 367 refused reads where 360 are allowed | 20,800 reads/s: 580 disks at a seek and 4 MiB for each read |
-| Reads: median, p90, p99, ms | 62, 121, 233 | 43: a round trip, a seek and 1 MiB |
-| Fastest 90%, ms: disk queue + service + link | 23 + 17 + 29 | |
-| Slowest 1%, the same, and waiting for a failed holder | 142 + 15 + 92 + 11 | |
-| Share of the slowest 1% that five nodes caused | 23% | |
-| Runs per read: direct, local recovery, hedge | 1.82, 0.11, 0.02 | 1 |
-| Disk ms per read; 42 without sharing | 33.5 | 27.9 |
-| Each disk busy: p10, median, p90, highest, % | 55, 68, 80, 94 | |
-| Between sites; server CPU, per read | 3.9 MB; 13.0 ms | |
-| Uploads: median, p99, s | 1.1, 9.3 | |
-| Repair of 1.7 GB, from the failure: half, 90%, all, s | 10.8, 14.4, 17.3 | 5.1: the delay, and writing the slots |
+| | First version, slowed 18 times | `374f1f1b`, slowed 17 times | Limit |
+|---|---|---|---|
+| Result | **Failed**: 367 refused reads, where 360 are allowed | **Passed**: none refused | 20,800 reads/s: 580 disks at a seek and 4 MiB for each read |
+| Reads: median, p90, p99, ms | 62, 121, 233 | 59, 103, 170; 203 in the worst second | 43: a round trip, a seek and 1 MiB |
+| Fastest 90%, ms: disk queue + service + link | 23 + 17 + 29 | 21 + 17 + 28 | |
+| Slowest 1%, the same, and waiting for a failed holder | 142 + 15 + 92 + 11 | 130 + 15 + 46 + 5 | |
+| Share of the slowest 1% that five nodes caused | 23% | 23% | |
+| Runs per read: direct, local recovery, hedge | 1.82, 0.11, 0.02 | 1.81, 0.10, 0.02 | 1 |
+| Disk ms per read; 42 without sharing | 33.5 | 33.3 | 27.9 |
+| Each disk busy: p10, median, p90, highest, % | 55, 68, 80, 94 | 53, 68, 80, 93 | |
+| Between sites; server CPU, per read | 3.9 MB; 13.0 ms | 3.9 MB; 11.5 ms | |
+| Uploads: median, p99, s | 1.1, 9.3 | 1.0, 6.8 | |
+| Repair of 1.7 GB, from the failure: half, 90%, all, s | 10.8, 14.4, 17.3 | 10.5, 13.5, 17.0 | 5.1: the delay, and writing the slots |
 
-All refusals fell in the three seconds that [the first version](#what-failed) made worse. Three further runs of later builds **failed and were rejected**, because the machine was the limit:
+The slowest reads still wait for the busiest disks. Repair is the furthest from its limit, at 148 MB/s. The second run took 49 GB of memory and 14 GB of tmpfs.
+
+All refusals of the first run fell in the three seconds that [the first version](#what-failed) made worse. Three runs of the builds between them **failed and were rejected**, because the machine was the limit:
 
 | Build; factor | Why it was rejected | Outcome |
 |---|---|---|
