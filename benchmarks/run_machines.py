@@ -34,16 +34,19 @@ MIN_MACHINE_COUNT = 3
 
 
 def prepare_plan(arguments: argparse.Namespace) -> int:
-    if arguments.machines < MIN_MACHINE_COUNT:
-        raise SystemExit(f"error: --machines must be at least {MIN_MACHINE_COUNT}")
+    writer_count = min(arguments.writer_machines, arguments.machines)
+    storage_count = arguments.machines - arguments.separate_writers * writer_count
+    if storage_count < MIN_MACHINE_COUNT:
+        raise SystemExit(f"error: at least {MIN_MACHINE_COUNT} of the --machines must have nodes")
     if arguments.stall_percent >= 100:
         raise SystemExit(f"error: --stall-percent must be below 100, got {arguments.stall_percent}")
-    gibibytes = GIBIBYTES_PER_NODE * arguments.machines * arguments.nodes_per_machine
+    gibibytes = GIBIBYTES_PER_NODE * storage_count * arguments.nodes_per_machine
     plan = Plan(
         scenario=arguments.scenario,
         machine_count=arguments.machines,
         nodes_per_machine=arguments.nodes_per_machine,
-        writer_machine_count=min(arguments.writer_machines, arguments.machines),
+        writer_machine_count=writer_count,
+        has_separate_writers=arguments.separate_writers,
         rate=arguments.rate,
         seconds=arguments.seconds,
         warmup_seconds=arguments.warmup_seconds,
@@ -118,6 +121,11 @@ def add_prepare_options(parser: argparse.ArgumentParser) -> None:
         "--rate",
         type=parse_positive_number,
         help="reads/s of all machines (default: the scenario's own rate, or else a closed loop)",
+    )
+    add_option(
+        "--separate-writers",
+        action="store_true",
+        help="the --writer-machines have no nodes, and read only once a second",
     )
     add_option("--lasting-outage", action="store_true", help="nodes fail first, without repair")
     for name, parse, default, description in [

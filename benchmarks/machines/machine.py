@@ -132,7 +132,7 @@ class Machine(System):
                     raise SystemExit(f"error: {name} exited with status {status}; see {log_path}")
             if self.index:
                 return self.try_command("ls", f"s3://{BARRIER_BUCKET}/") is not None
-            return self.count_nodes("up") == len(self.addresses) * self.plan.nodes_per_machine
+            return self.count_nodes("up") == self.plan.count_nodes()
 
         wait_until("all nodes are up", is_ready)
         if not self.index:

@@ -14,7 +14,7 @@ from systems import wait_until
 from testbed.cluster import print_progress
 from testbed.costs import Figures, compute_costs
 from testbed.load import BenchProcess, summarize_report
-from testbed.main_scenario import HEALTHY_TIME_FRACTION
+from testbed.main_scenario import GOAL_RATE, HEALTHY_TIME_FRACTION
 from testbed.metrics import fetch_metrics, sum_increases
 from testbed.outage import Repair, monitor_repair
 
@@ -58,8 +58,7 @@ def run_outage(machine: Machine, cancellation: threading.Event) -> Repair | None
     fail_nodes(machine)
     if not plan.is_repaired() or machine.index != plan.machine_count - 1:
         return None
-    node_count = plan.machine_count * plan.nodes_per_machine
-    return monitor_repair(machine, node_count, set(names), cancellation)
+    return monitor_repair(machine, plan.count_nodes(), set(names), cancellation)
 
 
 def measure_load(machine: Machine, options: str, start_time: float) -> Figures:
@@ -99,6 +98,16 @@ def measure_load(machine: Machine, options: str, start_time: float) -> Figures:
     return figures
 
 
+def measure_plain_tcp(machine: Machine) -> list[float]:
+    """Request this machine's share of the reads from the next storage machine of each site."""
+    plan, index = machine.plan, machine.index
+    positions = range(index + 1, index + 1 + plan.get_site_count())
+    peers = [machine.addresses[position % plan.count_storage_machines()] for position in positions]
+    return time_responses(
+        peers, plan.get_read_rate(index, plan.rate or GOAL_RATE), plan.tcp_seconds
+    )
+
+
 def run_machine(machine: Machine) -> None:
     plan, index = machine.plan, machine.index
     result: Figures = {"plan": asdict(plan), "index": index}
@@ -106,9 +115,8 @@ def run_machine(machine: Machine) -> None:
         machine.wait_for_cluster()
         print_progress(f"Machine {index}: measuring plain TCP")
         sleep_until(machine.wait_at_barrier("ready"))
-        # The next machine is in another site.
-        peer = machine.addresses[(index + 1) % plan.machine_count]
-        result["tcp_latencies_ms"] = time_responses(peer, plan.tcp_seconds)
+        result["tcp_latencies_ms"] = measure_plain_tcp(machine)
+        sleep_until(machine.wait_at_barrier("measured"))
         print_progress(f"Machine {index}: storing the dataset")
         start_time, share = time.monotonic(), f"--store-share {index}/{plan.machine_count}"
         run_bench(machine, f"{plan.dataset_options} {share} --duration 0s --warmup 0s")

@@ -16,7 +16,7 @@ from testbed.breakdown import (
     format_number,
     get_quantile,
 )
-from testbed.costs import Figures
+from testbed.costs import Figures, summarize_utilizations
 from testbed.load import MAX_P99_MS, Histogram, compute_quantile, summarize_seconds
 from testbed.machine import list_invalidating_limits
 from testbed.main_scenario import (
@@ -30,7 +30,6 @@ from testbed.report import format_summary_line, format_table
 
 from machines.measurement import RESULT_FILE_NAME
 from machines.plan import Plan
-from machines.tcp import RESPONSE
 
 SUMMED_FIGURES = [
     "read_count",
@@ -82,13 +81,14 @@ def merge_results(results: list[Figures]) -> Figures:
             figures[name] = sum(values)
     for name in ["seconds", "read_start_delay_p99_ms"]:
         figures[name] = max(result[name] for result in results)
-    for name in ["machine_cpu_utilization", "steal_fraction", "mean_disk_utilization"]:
+    for name in ["machine_cpu_utilization", "steal_fraction"]:
         figures[name] = statistics.mean(result[name] for result in results)
     figures["cost_unit"] = "read"
     for name in COSTS:
         figures[name] = sum(result[name] for result in results) / max(1, figures["read_count"])
     for name in ["disk_utilizations", "gateway_metrics", "node_metrics"]:
         figures[name] = sum_mappings([result.get(name, {}) for result in results])
+    figures |= summarize_utilizations(figures["disk_utilizations"])
     seconds = zip_longest(*(result["histograms"] for result in results), fillvalue=[])
     histograms: list[Histogram] = [list(sum_mappings(list(second)).items()) for second in seconds]
     for quantile in QUANTILES.values():
@@ -99,12 +99,7 @@ def merge_results(results: list[Figures]) -> Figures:
 def format_machines(results: list[Figures], steps: list[tuple[Figures, ...]]) -> list[str]:
     """Show how the machines differ: the value that half, 90% and all of them stay within."""
     rows = [["Machines", "half", "90%", "all", "highest on"]]
-    tcp_latencies = [result["tcp_latencies_ms"] for result in results]
-    series = {
-        "Plain TCP, median of 1 MiB, ms": [statistics.median(values) for values in tcp_latencies],
-        "Plain TCP, p99 of 1 MiB, ms": [get_quantile(values, 0.99) for values in tcp_latencies],
-        "Storing the dataset, s": [result["store_seconds"] for result in results],
-    }
+    series = {"Storing the dataset, s": [result["store_seconds"] for result in results]}
     for step in steps:
         for label, (name, scale) in MACHINE_FIGURES.items():
             series[f"{step[0]['name']}: {label}"] = [
@@ -113,9 +108,16 @@ def format_machines(results: list[Figures], steps: list[tuple[Figures, ...]]) ->
     for label, values in series.items():
         cells = (format_number(get_quantile(values, quantile), 1) for quantile in [0.5, 0.9, 1])
         rows.append([label, *cells, f"machine {values.index(max(values))}"])
-    rates = [len(RESPONSE) / statistics.mean(values) / 1e3 for values in tcp_latencies]
-    rate_text = f"median {statistics.median(rates):.0f}, lowest {min(rates):.0f}"
-    return [*align_columns(rows), f"Plain TCP, one response at a time, MB/s: {rate_text}"]
+    return align_columns(rows)
+
+
+def format_plain_tcp(results: list[Figures]) -> str:
+    latencies = [latency for result in results for latency in result["tcp_latencies_ms"]]
+    quantiles = (
+        f"{name} {get_quantile(latencies, value):.0f} ms" for name, value in QUANTILES.items()
+    )
+    text = ", ".join(quantiles) if latencies else "no request was scheduled"
+    return f"Plain TCP, 4 MiB at the same rate, without Clast or disks: {text}"
 
 
 def evaluate_targets(plan: Plan, figures: Figures) -> list[str]:
@@ -148,11 +150,12 @@ def build_report(directory: Path) -> tuple[Figures, str]:
         "missed_targets": missed_targets,
     }
     lines = [
-        f"{plan.scenario}: {plan.machine_count} machines of {plan.nodes_per_machine} nodes",
+        f"{plan.scenario}: {plan.count_nodes()} nodes on {plan.machine_count} machines",
         *format_table(measurements),
         "",
         *(line for figures in measurements for line in format_breakdown(figures)),
         *format_machines(results, steps),
+        format_plain_tcp(results),
         *(f"Missed target: {description}" for description in missed_targets),
         format_summary_line(report),
     ]

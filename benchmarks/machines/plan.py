@@ -10,16 +10,22 @@ from testbed.main_scenario import FAILED_SITE_FRACTION
 from testbed.options import MAIN_JOB_SCENARIOS
 
 PLAN_FILE_NAME = "plan.json"
+# `clast bench` ingests for a given duration only beside reads.
+SEPARATE_WRITER_READ_RATE = 1
 
 
 @dataclass(frozen=True)
 class Plan:
-    """Machine `index` has a gateway and nodes, and is in site `index` modulo the site count."""
+    """Machine `index` has a gateway, and is in site `index` modulo the site count.
+
+    The last machines also ingest. With `has_separate_writers`, those have no nodes.
+    """
 
     scenario: str
     machine_count: int
     nodes_per_machine: int
     writer_machine_count: int
+    has_separate_writers: bool
     rate: float | None
     seconds: int
     warmup_seconds: float
@@ -34,8 +40,25 @@ class Plan:
     def get_site_count(self) -> int:
         return min(self.machine_count, len(SITE_NUMBERS))
 
+    def count_storage_machines(self) -> int:
+        return self.machine_count - self.has_separate_writers * self.writer_machine_count
+
+    def count_nodes(self) -> int:
+        return self.count_storage_machines() * self.nodes_per_machine
+
+    def has_nodes(self, index: int) -> bool:
+        return index < self.count_storage_machines()
+
     def list_node_names(self, index: int) -> list[str]:
-        return [f"node-{index}-{number}" for number in range(self.nodes_per_machine)]
+        count = self.has_nodes(index) * self.nodes_per_machine
+        return [f"node-{index}-{number}" for number in range(count)]
+
+    def get_read_rate(self, index: int, total_rate: float) -> float:
+        """Return the share of `total_rate` that machine `index` reads."""
+        writer_rate = min(SEPARATE_WRITER_READ_RATE, total_rate / self.machine_count)
+        writer_count = self.machine_count - self.count_storage_machines()
+        storage_rate = (total_rate - writer_count * writer_rate) / self.count_storage_machines()
+        return storage_rate if self.has_nodes(index) else writer_rate
 
     def list_disk_names(self, node_name: str) -> list[str]:
         return [f"{node_name}-disk-{number}" for number in range(self.disks_per_node)]
@@ -46,7 +69,8 @@ class Plan:
 
     def list_first_site_nodes(self) -> list[str]:
         """Consecutive names are on different machines."""
-        machines = map(self.list_node_names, range(0, self.machine_count, self.get_site_count()))
+        indices = range(0, self.count_storage_machines(), self.get_site_count())
+        machines = map(self.list_node_names, indices)
         return [name for names in zip(*machines, strict=True) for name in names]
 
     def list_failed_nodes(self) -> list[str]:
@@ -72,7 +96,8 @@ def prepare_directory(plan: Plan, program: Path, directory: Path, init_options: 
     for index in range(plan.machine_count):
         site = f"--site=site-{SITE_NUMBERS[index % plan.get_site_count()]}"
         run_authority("issue", site, "--role=gateway", f"gateway-{index}")
-        run_authority("issue", site, *plan.list_node_names(index))
+        if plan.has_nodes(index):
+            run_authority("issue", site, *plan.list_node_names(index))
     (directory / PLAN_FILE_NAME).write_text(json.dumps(asdict(plan)))
 
 

@@ -24,10 +24,10 @@ class Step:
     options: str
 
 
-def build_rate_options(plan: Plan, default_rate: float | None = None) -> str:
+def build_rate_options(plan: Plan, index: int, default_rate: float | None = None) -> str:
     """Return a machine's share of the open loop, or a closed loop if there is no rate."""
     if rate := plan.rate or default_rate:
-        return f"--rate {rate / plan.machine_count:.3f}"
+        return f"--rate {plan.get_read_rate(index, rate):.3f}"
     return f"--concurrency {READS_IN_FLIGHT_PER_NODE * plan.nodes_per_machine}"
 
 
@@ -35,38 +35,38 @@ def list_main_steps(plan: Plan, index: int) -> list[Step]:
     total_rate = plan.rate or GOAL_RATE
     rate = plan.is_writer(index) * total_rate / plan.writer_machine_count
     count = max(MIN_WRITER_COUNT, math.ceil(rate / READ_RATE_PER_WRITER))
-    options = f"{build_rate_options(plan, total_rate)} {build_load_options(rate, count)}"
+    options = f"{build_rate_options(plan, index, total_rate)} {build_load_options(rate, count)}"
     if plan.scenario == "burst":
-        options += " " + build_burst_options(total_rate / plan.machine_count, plan.seconds)
+        options += " " + build_burst_options(plan.get_read_rate(index, total_rate), plan.seconds)
     return [Step(f"{total_rate:g}/s", options)]
 
 
-def list_chunk_steps(plan: Plan, _index: int) -> list[Step]:
-    return [Step("4 MiB", build_rate_options(plan))]
+def list_chunk_steps(plan: Plan, index: int) -> list[Step]:
+    return [Step("4 MiB", build_rate_options(plan, index))]
 
 
-def list_small_steps(plan: Plan, _index: int) -> list[Step]:
-    return [Step("64 KiB", f"{build_rate_options(plan)} {SMALL_READS}")]
+def list_small_steps(plan: Plan, index: int) -> list[Step]:
+    return [Step("64 KiB", f"{build_rate_options(plan, index)} {SMALL_READS}")]
 
 
-def list_occasional_steps(plan: Plan, _index: int) -> list[Step]:
+def list_occasional_steps(plan: Plan, index: int) -> list[Step]:
     return [
-        Step("4 MiB", build_rate_options(plan, OCCASIONAL_CHUNK_RATE)),
-        Step("64 KiB", f"{build_rate_options(plan, OCCASIONAL_SMALL_RATE)} {SMALL_READS}"),
+        Step("4 MiB", build_rate_options(plan, index, OCCASIONAL_CHUNK_RATE)),
+        Step("64 KiB", f"{build_rate_options(plan, index, OCCASIONAL_SMALL_RATE)} {SMALL_READS}"),
     ]
 
 
-def list_degraded_steps(plan: Plan, _index: int) -> list[Step]:
+def list_degraded_steps(plan: Plan, index: int) -> list[Step]:
     return [
-        Step("aligned", build_rate_options(plan)),
-        Step("unaligned", f"{build_rate_options(plan)} --unaligned"),
+        Step("aligned", build_rate_options(plan, index)),
+        Step("unaligned", f"{build_rate_options(plan, index)} --unaligned"),
         Step("whole files", f"--concurrency {WHOLE_FILES_PER_GATEWAY} --whole-objects"),
     ]
 
 
 def list_ingest_steps(plan: Plan, index: int) -> list[Step]:
     writes = f"--unlimited-ingest --writers {MIN_WRITER_COUNT}" if plan.is_writer(index) else ""
-    return [Step("ingest", f"{build_rate_options(plan)} {writes}")]
+    return [Step("ingest", f"{build_rate_options(plan, index)} {writes}")]
 
 
 SCENARIOS: dict[str, Callable[[Plan, int], list[Step]]] = {

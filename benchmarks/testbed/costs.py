@@ -57,8 +57,8 @@ def take_sample(testbed: Testbed) -> Sample:
 
 def summarize_utilizations(utilizations: dict[str, float]) -> Figures:
     return {
-        "mean_disk_utilization": statistics.mean(utilizations.values()),
-        "max_disk_utilization": max(utilizations.values()),
+        "mean_disk_utilization": statistics.mean(utilizations.values() or [0]),
+        "max_disk_utilization": max(utilizations.values(), default=0),
         "disk_utilizations": utilizations,
     }
 
