@@ -57,7 +57,10 @@ impl HealthTable {
         }
         if let Some(duration) = self.get_suspect_duration(node, now) {
             let is_silent = self.nodes[&node].find_silence_start().is_some();
-            return match is_silent && (duration < MAX_SILENCE || self.has_mass_silence(now)) {
+            let may_end = duration < MAX_SILENCE
+                || self.is_explained_by_congestion(duration, now)
+                || self.has_mass_silence(now);
+            return match is_silent && may_end {
                 true => Forecast::Silent(duration.max(self.silences.get_mean(now))),
                 false => Forecast::Lost,
             };

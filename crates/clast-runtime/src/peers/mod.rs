@@ -156,7 +156,7 @@ impl PeerHealth {
         self.0.table.read().get_load(node, file, Instant::now())
     }
 
-    /// Returns the mean time by which recent reads exceeded the lowest latency of their nodes.
+    /// Returns the mean time by which recent reads exceeded the lowest latency of their sites.
     pub fn get_congestion_delay(&self) -> Duration {
         self.0.table.read().congestion.get_delay(Instant::now())
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// A node that has been silent for this long is lost, unless most of the others are silent too.
+/// A node that has been silent for this long is lost, unless most of the others are silent or congested too.
 pub const MAX_SILENCE: Duration = Duration::from_secs(1);
 /// The mean silence covers about this many, and is forgotten after `SILENCE_LIFETIME` without one.
 const SILENCE_SAMPLE_COUNT: u32 = 8;

@@ -14,6 +14,9 @@ use super::table::{HealthTable, NodeRecord, SLOW_DURATION, SLOW_LAG, find_active
 pub(super) const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 /// Any other node is probed in one of this many surveys.
 const SURVEYS_PER_PROBE: u32 = 10;
+/// A survey adds this many probes of late nodes and sites, or as many as its regular ones. On a noisy
+/// network, every site has late nodes.
+const MIN_EXTRA_PROBE_LIMIT: usize = 60;
 /// Fewer nodes of one site may be late independently.
 const MIN_SITE_NODE_COUNT: usize = 3;
 /// A slow site has this many times the lag of the median site.
@@ -89,7 +92,7 @@ impl HealthTable {
     ) -> Vec<&'a Node> {
         self.set_cluster_size(topology.nodes());
         self.typical_probe_latency = find_median_probe_latency(self.nodes.values());
-        let (mut due_nodes, mut site_lags) = (Vec::new(), Vec::new());
+        let (mut due_nodes, mut late_nodes, mut site_lags) = (Vec::new(), Vec::new(), Vec::new());
         for (site, nodes) in group_by_site(topology) {
             for node in &nodes {
                 self.get_record_mut(node);
@@ -118,11 +121,19 @@ impl HealthTable {
                 record.outlier_time = is_outlier.then(|| record.outlier_time.unwrap_or(now));
                 let first_time = now + SURVEY_INTERVAL * (node.id.0 % SURVEYS_PER_PROBE);
                 let due_time = *record.next_probe_time.get_or_insert(first_time);
-                if due_time <= now || is_site_late || is_late(record) {
-                    record.next_probe_time = Some(now + SURVEY_INTERVAL * SURVEYS_PER_PROBE);
+                if due_time <= now {
                     due_nodes.push(node);
+                } else if is_site_late || is_late(record) {
+                    late_nodes.push((due_time, node));
                 }
             }
+        }
+        late_nodes.sort_by_key(|&(due_time, _)| due_time);
+        let limit = MIN_EXTRA_PROBE_LIMIT.max(topology.nodes().len() / SURVEYS_PER_PROBE as usize);
+        due_nodes.extend(late_nodes.into_iter().take(limit).map(|(_, node)| node));
+        for node in &due_nodes {
+            let next_time = now + SURVEY_INTERVAL * SURVEYS_PER_PROBE;
+            self.get_record_mut(node).next_probe_time = Some(next_time);
         }
         let typical_lag = find_median(site_lags.iter().map(|&(_, lag)| lag)).unwrap_or_default();
         for (site, lag) in site_lags {

@@ -36,7 +36,7 @@ pub(super) const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const SLOW_LAG: Duration = Duration::from_millis(500);
 /// How long a link or site is slow after the last evidence, unless that is a repeat.
 pub(super) const SLOW_DURATION: Duration = Duration::from_secs(15);
-/// Reads avoid a slow node only while its lag is this many times the congestion delay.
+/// Reads avoid a slow or silent node only while its lag is this many times the congestion delay.
 const CONGESTION_FACTOR: u32 = 10;
 /// Writes wait at least this long for a silent node.
 const MIN_WRITE_SILENCE: Duration = Duration::from_millis(300);
@@ -70,7 +70,6 @@ pub(super) struct NodeRecord {
     /// Since when its delay is far above that of its site.
     pub outlier_time: Option<Instant>,
     last_answer_time: Option<Instant>,
-    min_read_latency: Option<Duration>,
     pub link: Link,
     pub slow_link: Option<Fault>,
     pub failures: HashMap<Role, Fault>,
@@ -332,7 +331,12 @@ impl HealthTable {
     /// A recovery waits for several other queues, and makes them longer.
     fn is_link_avoided(&self, record: &NodeRecord, now: Instant) -> bool {
         (self.find_exceptional_lag(record, now))
-            .is_some_and(|lag| lag >= CONGESTION_FACTOR * self.congestion.get_delay(now))
+            .is_some_and(|lag| !self.is_explained_by_congestion(lag, now))
+    }
+
+    /// On a full link, a few connections wait for retransmissions many times longer than the others.
+    pub fn is_explained_by_congestion(&self, lag: Duration, now: Instant) -> bool {
+        lag < CONGESTION_FACTOR * self.congestion.get_delay(now)
     }
 
     // Disks and reads.
@@ -423,12 +427,9 @@ impl HealthTable {
         let key = self.get_disk_key(node, file);
         self.get_disk_mut(node.id, key).record_report(report, now);
         self.remove_unknown_disk(node.id, key);
-        let record = self.get_record_mut(node);
-        record.last_answer_time = Some(now);
-        let min_latency = record.min_read_latency.unwrap_or(latency).min(latency);
-        record.min_read_latency = Some(min_latency);
+        self.get_record_mut(node).last_answer_time = Some(now);
         if (self.find_exceptional_lag(&self.nodes[&node.id], now)).is_none() {
-            self.congestion.record_delay(latency - min_latency, now);
+            self.congestion.record_read(node.site, latency, now);
         }
     }
 

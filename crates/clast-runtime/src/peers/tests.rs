@@ -327,6 +327,47 @@ fn three_silent_nodes_get_their_site_probed_but_do_not_make_it_slow() {
 }
 
 #[test]
+fn late_nodes_of_a_large_cluster_are_probed_in_turn() {
+    let mut fixture = Fixture::new();
+    for id in 60..600_u16 {
+        let node = Node::new(NodeId(id.into()), id.to_string(), SiteId(id % 6));
+        fixture.topology.insert_node(node);
+    }
+    fixture.run_surveys(11, |_| 30);
+    for id in 0..60 {
+        let (node, now) = (fixture.get_node(id), fixture.now);
+        fixture.table.start_outage(&node, true, now, now);
+    }
+    let mut probed_ids = std::collections::HashSet::new();
+    for _ in 0..6 {
+        let nodes = fixture.table.survey_nodes(&fixture.topology, fixture.now);
+        assert!(nodes.len() <= 2 * 66, "{} probes", nodes.len());
+        probed_ids.extend(nodes.iter().map(|node| node.id));
+        fixture.now += from_ms(1000);
+    }
+    assert!(probed_ids.len() >= 400, "{} nodes", probed_ids.len());
+}
+
+#[test]
+fn first_responses_on_a_full_link_show_the_congestion_that_explains_a_silence() {
+    let mut fixture = Fixture::new();
+    let (silent_node, start_time) = (fixture.get_node(0), fixture.now);
+    (fixture.table).start_outage(&silent_node, true, start_time, start_time);
+    let forecast_after = |fixture: &mut Fixture, milliseconds| {
+        let now = start_time + from_ms(milliseconds);
+        for id in 1..59 {
+            let latency = from_ms(if id % 10 == 1 { 50 } else { 500 });
+            let node = fixture.get_node(id);
+            (fixture.table).record_read(&node, FILE, IoReport::default(), latency, now);
+        }
+        fixture.table.forecast_read(NodeId(0), FILE, None, now)
+    };
+    let forecast = forecast_after(&mut fixture, 1500);
+    assert_eq!(forecast, Forecast::Silent(from_ms(1500)));
+    assert_eq!(forecast_after(&mut fixture, 5000), Forecast::Lost);
+}
+
+#[test]
 fn site_is_not_slow_after_one_partition() {
     let mut fixture = Fixture::new();
     let nodes = Vec::from_iter((20..30).map(|id| fixture.get_node(id)));

@@ -162,7 +162,10 @@ impl Fetcher {
         let fetch = |reads: Vec<ChunkRead>| async move { self.fetch_symbols(&reads, origin).await };
         let fetch_remotely = |reads| async move {
             match &self.shared_cache {
-                Some(cache) => cache.get_or_fetch(reads, fetch).await,
+                Some(cache) => {
+                    let congestion_delay = self.peer_health.get_congestion_delay();
+                    cache.get_or_fetch(reads, congestion_delay, fetch).await
+                }
                 None => fetch(reads).await,
             }
         };

@@ -20,6 +20,7 @@ mod tests;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, ClusterWatcher};
@@ -193,6 +194,7 @@ impl SharedCache {
     pub async fn get_or_fetch<E, F: Future<Output = Result<SymbolMap, E>>>(
         &self,
         reads: Vec<ChunkRead>,
+        congestion_delay: Duration,
         fetch: impl Fn(Vec<ChunkRead>) -> F,
     ) -> Result<SymbolMap, E> {
         let (mut held_runs, mut requested_runs) = (Vec::new(), Vec::new());
@@ -207,7 +209,10 @@ impl SharedCache {
         }
         let symbols = match held_runs.is_empty() {
             true => fetch(reads).await?,
-            false => Box::pin(self.read_held_runs(reads, held_runs, fetch)).await?,
+            false => {
+                let due_time = Instant::now() + self.get_late_delay(&held_runs, congestion_delay);
+                Box::pin(self.read_held_runs(reads, held_runs, due_time, fetch)).await?
+            }
         };
         for (owner, run, held_chunks) in requested_runs {
             self.send_run(owner, run, held_chunks, &symbols);
@@ -215,11 +220,25 @@ impl SharedCache {
         Ok(symbols)
     }
 
+    /// Returns the time after which any of `runs` is late. Their responses share this gateway's link.
+    fn get_late_delay(
+        &self,
+        runs: &[(Arc<Owner>, RunRead)],
+        congestion_delay: Duration,
+    ) -> Duration {
+        let lengths =
+            (runs.iter()).map(|(_, run)| run.chunks.len() * run.get_record_length(self.profile));
+        let length = lengths.sum();
+        let delays = (runs.iter()).map(|(owner, _)| owner.get_late_delay(length, congestion_delay));
+        delays.max().unwrap_or_default()
+    }
+
     /// Requests `held_runs` from their owners, and the rest of `reads` from `fetch`.
     async fn read_held_runs<E, F: Future<Output = Result<SymbolMap, E>>>(
         &self,
         reads: Vec<ChunkRead>,
         held_runs: Vec<(Arc<Owner>, RunRead)>,
+        due_time: Instant,
         fetch: impl Fn(Vec<ChunkRead>) -> F,
     ) -> Result<SymbolMap, E> {
         let runs = held_runs.iter().map(|(_, run)| run);
@@ -230,7 +249,7 @@ impl SharedCache {
                 false => Ok(SymbolMap::new()),
             };
         let (mut symbols, fetched) = try_join(
-            self.read_from_owners(held_runs, held_reads, &fetch),
+            self.read_from_owners(held_runs, held_reads, due_time, &fetch),
             fetch_nonempty(other_reads),
         )
         .await?;
@@ -243,14 +262,9 @@ impl SharedCache {
         &self,
         runs: Vec<(Arc<Owner>, RunRead)>,
         reads: Vec<ChunkRead>,
+        due_time: Instant,
         fetch: impl Fn(Vec<ChunkRead>) -> F,
     ) -> Result<SymbolMap, E> {
-        // The responses share this gateway's link.
-        let lengths =
-            (runs.iter()).map(|(_, run)| run.chunks.len() * run.get_record_length(self.profile));
-        let length = lengths.sum();
-        let delays = runs.iter().map(|(owner, _)| owner.get_late_delay(length));
-        let due_time = Instant::now() + delays.max().unwrap_or_default();
         let mut responses = FuturesUnordered::from_iter(runs.into_iter().map(|(owner, run)| {
             let read = read_run(self.profile, self.metrics.clone(), owner, run, due_time);
             tokio::spawn(read).map(Result::unwrap_or_default)

@@ -27,6 +27,11 @@ const LISTING_LIFETIME: Duration = Duration::from_secs(10);
 /// A response is late after two round trips, this margin, and its length at [`MIN_BYTES_PER_SECOND`].
 const LATE_MARGIN: Duration = Duration::from_millis(40);
 const MIN_BYTES_PER_SECOND: f64 = 100e6;
+/// Nor is it late before this multiple of the congestion delay: a second request would share the full link.
+const CONGESTION_FACTOR: u32 = 4;
+/// The connections to an owner get their padding after this many reads, so that it is a bounded share
+/// of the traffic with any number of gateways.
+const WARM_UP_READ_COUNT: u64 = 32;
 /// A connection is replaced after this many consecutive responses that took over 1.5 round trips and
 /// [`SLOW_MARGIN`]. journal/slow-connections.md has the reason.
 const MAX_SLOW_COUNT: u32 = 3;
@@ -67,6 +72,7 @@ struct OwnerState {
     round_trip: Option<Duration>,
     connections: [ConnectionState; CONNECTION_COUNT],
     replacement_time: Option<Instant>,
+    read_count: u64,
 }
 
 impl OwnerState {
@@ -103,6 +109,7 @@ impl OwnerState {
             })
             .expect("an owner has connections");
         connection.due_times.push(due_time);
+        self.read_count += 1;
         index
     }
 
@@ -174,9 +181,10 @@ impl Owner {
     }
 
     /// Returns the time after which a response of `length` bytes is late.
-    pub fn get_late_delay(&self, length: usize) -> Duration {
+    pub fn get_late_delay(&self, length: usize, congestion_delay: Duration) -> Duration {
         let transfer_time = Duration::from_secs_f64(length as f64 / MIN_BYTES_PER_SECOND);
-        2 * self.state.lock().round_trip.unwrap_or_default() + LATE_MARGIN + transfer_time
+        let round_trip = self.state.lock().round_trip.unwrap_or_default();
+        (2 * round_trip + LATE_MARGIN + transfer_time).max(CONGESTION_FACTOR * congestion_delay)
     }
 
     /// Returns the unverified payload for `run`, or `None` if the call fails. It must not be cancelled,
@@ -223,9 +231,9 @@ impl Owner {
             };
             is_reachable = true;
             let interval = MIN_REPORT_INTERVAL.max(REPORT_INTERVAL_PER_RUN * listing.len() as u32);
-            let has_runs = !listing.is_empty();
             self.state.lock().record_listing(listing, start_time);
-            if has_runs && !self.peer.address.ip().is_loopback() {
+            let read_count = self.state.lock().read_count;
+            if read_count >= WARM_UP_READ_COUNT && !self.peer.address.ip().is_loopback() {
                 let owner = self.clone();
                 tokio::spawn(async move { owner.warm_up_connections().await });
             }

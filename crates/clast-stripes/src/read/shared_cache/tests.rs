@@ -1,7 +1,6 @@
 //! Caches that call each other over loopback sockets.
 
 use std::cell::Cell;
-use std::time::Duration;
 
 use bytes::Bytes;
 use clast_authority::Authority;
@@ -92,7 +91,13 @@ async fn read_stripe(cache: &SharedCache) -> usize {
         fetched_count.set(fetched_count.get() + symbols.len());
         async { Ok::<_, ()>(symbols) }
     };
-    assert_eq!(cache.get_or_fetch(reads, fetch).await.unwrap(), expected);
+    assert_eq!(
+        cache
+            .get_or_fetch(reads, Duration::ZERO, fetch)
+            .await
+            .unwrap(),
+        expected
+    );
     fetched_count.get()
 }
 
