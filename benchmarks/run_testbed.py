@@ -66,6 +66,7 @@ def create_run(arguments: argparse.Namespace, directory: Path) -> Run:
         station_count=arguments.stations,
         sample_rate=arguments.sample_rate,
         command=arguments.command,
+        layouts=arguments.layouts,
     )
 
 

@@ -68,6 +68,11 @@ def locate_server(index: int) -> tuple[int, int]:
     return SITE_NUMBERS[index % len(SITE_NUMBERS)], index // len(SITE_NUMBERS)
 
 
+def get_gateway_endpoint(index: int) -> str:
+    site_number, port_offset = locate_server(index)
+    return f"http://{CLIENT_NETWORK}.{site_number}:{S3_PORT + port_offset}"
+
+
 class Testbed(Clast):
     """Servers are reaped only when `stack` closes, so a killed one's CPU time stays readable."""
 
@@ -141,7 +146,7 @@ class Testbed(Clast):
         return entry | {"address": address, "data_directory": str(directories[0])}
 
     def start_gateway(self, index: int) -> dict[str, Any]:
-        site_number, port_offset = locate_server(index)
+        _, port_offset = locate_server(index)
         s3_port, admin_port = S3_PORT + port_offset, ADMIN_PORT + port_offset
         options = [
             f"--listen=0.0.0.0:{s3_port}",
@@ -149,9 +154,13 @@ class Testbed(Clast):
             f"--admin-key-file={self.authority_directory}/admin-key.toml",
             *self.config.gateway_options,
         ]
-        entry = self.start_server("gateway", index, options, self.config.gateway_settings)
-        return entry | {
-            "endpoint": f"http://{CLIENT_NETWORK}.{site_number}:{s3_port}",
+        site_endpoints = ",".join(
+            f"site-{locate_server(other)[0]}={get_gateway_endpoint(other)}"
+            for other in range(self.config.gateway_count)
+        )
+        settings = {"site_endpoints": site_endpoints} | self.config.gateway_settings
+        return self.start_server("gateway", index, options, settings) | {
+            "endpoint": get_gateway_endpoint(index),
             "admin_endpoint": f"http://127.0.0.1:{admin_port}",
         }
 

@@ -106,6 +106,11 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
         help="upload the dataset and the ingest in parts, such as 8MiB (default: PutObject)",
     )
     add_option(
+        "--layouts",
+        choices=["cached", "uncached"],
+        help="read from the sites that store the bytes (default: plain S3 requests)",
+    )
+    add_option(
         "--stations",
         type=parse_count,
         default=1000,

@@ -47,6 +47,8 @@ class Run:
     station_count: int
     sample_rate: int
     command: Sequence[str]
+    # The value of `clast bench --layouts`.
+    layouts: str | None = None
     # Replaces the usual dataset.
     dataset_options: str | None = None
     # One column of the report each.
@@ -90,6 +92,9 @@ class Run:
         """Read the dataset in an open loop at `rate`, or in a closed loop if that is None."""
         options += f" --rate {rate:.3f}" if rate else f" --concurrency {self.concurrency}"
         options += f" --duration {self.seconds:g}s --warmup {self.warmup_seconds:g}s"
+        if self.layouts:
+            options += f" --layouts {self.layouts}"
+            name += f", {self.layouts} layouts"
         figures = measure_load(testbed, f"{self.build_dataset_options()} {options.strip()}", outage)
         offer = {"offered_read_rate": rate} if rate else {"read_concurrency": self.concurrency}
         return self.record_measurement(testbed, name, offer | figures)

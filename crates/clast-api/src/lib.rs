@@ -32,7 +32,7 @@ pub use crate::accounting::AccessLog;
 pub use crate::cors::{CorsOrigin, CorsPolicy, InvalidCorsOrigin};
 pub use crate::fdsn::StationProxy;
 use crate::router::{Endpoint, Router};
-pub use crate::s3::{InvalidDomain, parse_domain};
+pub use crate::s3::{InvalidDomain, InvalidSiteEndpoint, SiteEndpoint, parse_domain};
 use crate::server::HttpServer;
 use crate::startup::StartupRouter;
 pub use crate::tls::{TlsError, TlsFiles};
@@ -52,6 +52,8 @@ pub struct ApiConfig {
     pub station_proxy: Option<StationProxy>,
     /// The domains whose subdomains name buckets.
     pub domains: Vec<String>,
+    /// Where clients reach the gateways of each site.
+    pub site_endpoints: Vec<SiteEndpoint>,
     /// Which web pages may use the S3 endpoint.
     pub cors: CorsPolicy,
     /// Receives a line for each request.

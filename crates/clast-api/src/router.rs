@@ -71,6 +71,7 @@ impl Router {
                 gateway.clone(),
                 config.region.clone(),
                 Domains::new(&config.domains),
+                config.site_endpoints.clone(),
                 admin_api,
             ),
             body_limits: BodyLimits::new(config.client_timeout),

@@ -46,6 +46,8 @@ pub struct ClientConfig {
     pub ca_bundle: Option<PathBuf>,
     /// Limit on attempts per request; 1 disables retries.
     pub max_attempts: u32,
+    /// Limit on opening a TCP connection.
+    pub connect_timeout: Duration,
     /// Limit on one attempt, up to the last byte of the response.
     pub timeout: Duration,
     /// Limit on each wait for the server, besides the time for sending the request's body.
@@ -62,6 +64,7 @@ impl ClientConfig {
             region: "us-east-1".to_owned(),
             ca_bundle: None,
             max_attempts: 5,
+            connect_timeout: CONNECT_TIMEOUT,
             timeout: Duration::MAX,
             idle_timeout: Duration::from_secs(300),
         }
@@ -84,7 +87,11 @@ impl Client {
                 config.endpoint
             ))
         })?;
-        let pool = create_pool(&config.endpoint, config.ca_bundle.as_deref())?;
+        let pool = build_pool(
+            &config.endpoint,
+            config.ca_bundle.as_deref(),
+            config.connect_timeout,
+        )?;
         Ok(Self {
             config: Arc::new(config),
             pool,
@@ -248,6 +255,14 @@ pub type ConnectionPool = legacy::Client<HttpsConnector<HttpConnector>, Full<Byt
 
 /// Creates a pool for `url` that trusts `ca_bundle`, or else the operating system's certificates.
 pub fn create_pool(url: &str, ca_bundle: Option<&Path>) -> Result<ConnectionPool, ClientError> {
+    build_pool(url, ca_bundle, CONNECT_TIMEOUT)
+}
+
+fn build_pool(
+    url: &str,
+    ca_bundle: Option<&Path>,
+    connect_timeout: Duration,
+) -> Result<ConnectionPool, ClientError> {
     let certificates = match url.starts_with("https") {
         true => load_certificates(ca_bundle)?,
         false => Vec::new(),
@@ -255,7 +270,7 @@ pub fn create_pool(url: &str, ca_bundle: Option<&Path>) -> Result<ConnectionPool
     let mut tcp_connector = HttpConnector::new();
     tcp_connector.enforce_http(false);
     tcp_connector.set_nodelay(true);
-    tcp_connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    tcp_connector.set_connect_timeout(Some(connect_timeout));
     let connector = HttpsConnectorBuilder::new()
         .with_tls_config(create_tls_config(certificates))
         .https_or_http()
@@ -268,7 +283,8 @@ pub fn create_pool(url: &str, ca_bundle: Option<&Path>) -> Result<ConnectionPool
     Ok(pool)
 }
 
-fn normalize_endpoint(endpoint: &str) -> Option<String> {
+/// Returns `endpoint` as `SCHEME://HOST[:PORT]` in lower case, if it is such a URL of HTTP or HTTPS.
+pub fn normalize_endpoint(endpoint: &str) -> Option<String> {
     let uri: Uri = endpoint.trim().to_ascii_lowercase().parse().ok()?;
     let scheme = uri
         .scheme_str()

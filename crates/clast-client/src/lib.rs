@@ -7,12 +7,14 @@ mod admin;
 mod client;
 mod cluster_file;
 mod error;
+mod layout;
 mod request;
 mod s3;
 mod tls;
 
-pub use client::{Client, ClientConfig, ConnectionPool, create_pool};
+pub use client::{Client, ClientConfig, ConnectionPool, create_pool, normalize_endpoint};
 pub use cluster_file::{ClusterFile, ClusterFileError, GatewayEntry, NodeEntry};
 pub use error::ClientError;
-pub use request::Request;
+pub use layout::{FileLayout, RoutedRange, SiteRange, SiteRouter};
+pub use request::{Request, encode_path};
 pub use s3::{BucketEntry, ObjectEntry, UploadedPart};

@@ -11,6 +11,11 @@ const QUERY_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC
     .remove(b'~');
 const PATH_ESCAPES: &AsciiSet = &QUERY_ESCAPES.remove(b'/');
 
+/// Percent-encodes a key or path for a URL.
+pub fn encode_path(path: &str) -> String {
+    utf8_percent_encode(path, PATH_ESCAPES).to_string()
+}
+
 /// A request that a [`Client`](crate::Client) signs once per attempt.
 #[derive(Clone, Debug)]
 pub struct Request {
@@ -25,7 +30,7 @@ impl Request {
     pub fn new(method: Method, path: &str) -> Self {
         Self {
             method,
-            path_and_query: utf8_percent_encode(path, PATH_ESCAPES).to_string(),
+            path_and_query: encode_path(path),
             headers: Vec::new(),
             body: Bytes::new(),
         }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use clast_maintenance::integrity::IntegrityCommands;
 use clast_maintenance::membership::MembershipCommands;
 use clast_maintenance::release::RangeReleaser;
+use clast_metadata::ClusterView;
 use clast_objects::Objects;
 use clast_recovery::{RestrictionSender, VolumeFinalizer};
 use clast_runtime::cluster::ClusterHandle;
@@ -90,6 +91,11 @@ impl Gateway {
     /// Whether a recovery or a removal ended this gateway's session, so that the process must restart.
     pub fn needs_restart(&self) -> bool {
         self.needs_restart.load(Ordering::Acquire)
+    }
+
+    /// Returns the local view of the `cluster` group.
+    pub fn get_view(&self) -> Arc<ClusterView> {
+        self.cluster.get_view()
     }
 
     /// The read path.

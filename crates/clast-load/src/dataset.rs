@@ -150,12 +150,23 @@ impl Dataset {
         index: u64,
         range: Range<u64>,
     ) -> CheckedRead {
-        let content = self.get_content(index);
         let request = Request::for_range(&self.bucket, &self.get_key(index), range.clone());
+        self.check_response(client, &request, index, range).await
+    }
+
+    /// Sends `request`, and compares the response with `range` of the object at `index`.
+    pub(crate) async fn check_response(
+        &self,
+        client: &Client,
+        request: &Request,
+        index: u64,
+        range: Range<u64>,
+    ) -> CheckedRead {
+        let content = self.get_content(index);
         let mut offset = range.start;
         let mut wrong_bytes = 0;
         let result = client
-            .stream_response(&request, |data| {
+            .stream_response(request, |data| {
                 wrong_bytes += content.count_mismatches(offset, data);
                 offset += data.len() as u64;
             })

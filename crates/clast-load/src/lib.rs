@@ -6,6 +6,7 @@ mod cpu;
 mod dataset;
 mod reads;
 mod recorder;
+mod routing;
 mod writes;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ pub use dataset::Dataset;
 pub use reads::{Burst, KeyDistribution, RangeSelection, ReadLoad};
 use recorder::Recorder;
 pub use recorder::{LatencyReport, OperationReport};
+pub use routing::LayoutRouting;
 pub use writes::WriteLoad;
 
 const CPU_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,6 +32,8 @@ const CPU_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Target {
     /// One client per endpoint, without retries. Requests are spread evenly over them.
     pub clients: Arc<[Client]>,
+    /// Sends timed reads to the sites that store their bytes. `None` sends plain S3 requests only.
+    pub routing: Option<Arc<LayoutRouting>>,
     /// Local server processes whose CPU time is reported.
     pub server_pids: Arc<[i32]>,
 }

@@ -118,10 +118,15 @@ impl ReadLoad {
             let state = state.clone();
             tokio::spawn(async move {
                 state.recorder.lock().record_start(scheduled_time);
-                let read = state
-                    .dataset
-                    .check_range(state.target.get_client(request_index), object_index, range)
-                    .await;
+                let (client, dataset) = (state.target.get_client(request_index), &state.dataset);
+                let read = match &state.target.routing {
+                    Some(routing) => {
+                        routing
+                            .check_range(client, dataset, object_index, range)
+                            .await
+                    }
+                    None => dataset.check_range(client, object_index, range).await,
+                };
                 let latency = scheduled_time.elapsed();
                 state.recorder.lock().record_result(
                     scheduled_time,

@@ -27,7 +27,8 @@ pub use catalog::availability::update::RowSpans;
 pub use catalog::backfill::{BackfillCursor, BackfillPage, BackfillProgress, BackfillState};
 pub use catalog::chunk_ref::ChunkRef;
 pub use catalog::corrections::{
-    CorrectedKey, Correction, CorrectionAction, Exclusion, WithdrawalState,
+    CorrectedKey, Correction, CorrectionAction, CorrectionStatus, Exclusion, PublishedObject,
+    WithdrawalState,
 };
 pub use catalog::dated_changes::DatedChange;
 pub use catalog::derived::{IndexCursor, IndexProgress};
@@ -52,6 +53,7 @@ pub use client::{
 pub use cluster::access::{KeyUpdate, SuspendedAccess};
 pub use cluster::checkpoints::CheckpointEntry;
 pub use cluster::conflicts::KeyConflict;
+pub use cluster::correction_notices::{CorrectionNotices, NameHash};
 pub use cluster::findings::{Finding, FindingKind, NodeFindings};
 pub use cluster::losses::AcknowledgedLoss;
 pub use cluster::restrictions::{Restriction, RestrictionPage};

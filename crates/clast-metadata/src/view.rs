@@ -12,6 +12,7 @@ use imbl::ordmap::DiffItem;
 use imbl::{OrdMap, OrdSet};
 
 use crate::cluster::changes::{Change, ChangePage};
+use crate::cluster::correction_notices::CorrectionNotices;
 use crate::cluster::findings::NodeFindings;
 use crate::cluster::losses::AcknowledgedLoss;
 use crate::cluster::scrub::{ScrubProgress, ScrubRequest};
@@ -43,6 +44,7 @@ pub struct ClusterView {
     /// By bucket.
     withdrawn_keys: OrdMap<String, OrdSet<String>>,
     withdrawal_number: u64,
+    correction_notices: CorrectionNotices,
     key_conflicts: OrdSet<KeyConflict>,
     access_keys: OrdMap<String, AccessKey>,
     security: Arc<SecurityState>,
@@ -67,6 +69,11 @@ impl ClusterView {
     /// Returns the sequence number of the last change of a withdrawal, or 0.
     pub fn get_withdrawal_number(&self) -> u64 {
         self.withdrawal_number
+    }
+
+    /// Returns the latest corrections.
+    pub fn correction_notices(&self) -> &CorrectionNotices {
+        &self.correction_notices
     }
 
     /// Iterates over the keys of which a recovery has found two contents.
@@ -323,6 +330,7 @@ impl ClusterView {
             Change::Findings(id, findings) => drop(self.findings.insert(id, Arc::new(findings))),
             Change::ScrubRequest(request) => self.scrub_request = Arc::new(request),
             Change::ScrubProgress(id, progress) => drop(self.scrub_progress.insert(id, progress)),
+            Change::CorrectionNotice(notice) => self.correction_notices.insert_notice(notice),
             Change::Withdrawal((number, withdrawal)) => {
                 self.withdrawal_number = self.withdrawal_number.max(number);
                 let keys = self

@@ -13,6 +13,7 @@ mod concatenation;
 mod convergence;
 mod copy;
 mod correction;
+mod correction_status;
 mod error;
 #[cfg(feature = "fault-injection")]
 pub mod faults;
@@ -39,7 +40,7 @@ use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use bytes::Bytes;
-use clast_metadata::{FileName, ListRequest, Listing, Manifest, ObjectSummary};
+use clast_metadata::{FileName, ListRequest, Listing, Manifest, ObjectSummary, PublishedObject};
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::damage::DamageReporter;
 use clast_runtime::history::HistoryGuard;
@@ -52,8 +53,8 @@ use futures::Stream;
 use tokio::sync::Semaphore;
 
 pub use self::backfill::BackfillReport;
-use self::cache::ManifestCache;
 pub use self::cache::create_cache;
+use self::cache::{CachedObject, CachedStatus, ManifestCache};
 pub use self::commit::Committed;
 pub use self::comparison::have_equal_checksums;
 pub use self::correction::{
@@ -199,34 +200,58 @@ impl Objects {
         bucket: &str,
         key: &str,
     ) -> Result<Option<Arc<Manifest>>, ObjectError> {
+        let object = self.find_object(bucket, key).await?;
+        Ok(object.map(|object| object.manifest))
+    }
+
+    async fn find_object(
+        &self,
+        bucket: &str,
+        key: &str,
+    ) -> Result<Option<CachedObject>, ObjectError> {
         let possibly_stale = match self.manifests.get(bucket, key) {
-            Some(manifest) => Some(manifest),
-            None => Box::pin(self.load_follower_manifest(bucket, key)).await,
+            Some(object) => Some(object),
+            None => Box::pin(self.load_follower_object(bucket, key)).await,
         };
-        if let Some(manifest) = possibly_stale {
+        if let Some(mut object) = possibly_stale {
             let view = self.cluster.get_view();
-            if (manifest.iter_chunks()).any(|chunk| is_released(&view, &chunk)) {
-                return Ok(Some(self.refresh_manifest(&manifest).await));
+            if (object.manifest.iter_chunks()).any(|chunk| is_released(&view, &chunk)) {
+                object.manifest = self.refresh_manifest(&object.manifest).await;
             }
-            return Ok(Some(manifest));
+            return Ok(Some(object));
         }
-        let manifest = self.cluster.metadata.get_manifest(bucket, key).await?;
-        if manifest.is_none() {
+        let notice_number = self.get_notice_number();
+        let object = self.cluster.metadata.get_object(bucket, key).await?;
+        if object.is_none() {
             self.history.confirm_absence().await?;
         }
         #[cfg(feature = "fault-injection")]
-        let manifest = faults::cache_absence(key, manifest);
-        let accept_manifest = |manifest| self.accept_manifest(bucket, key, manifest);
-        manifest.map(accept_manifest).transpose()
+        let object = faults::cache_absence(key, object);
+        let Some(object) = object else {
+            return Ok(None);
+        };
+        let mac_key = &self.cluster.keys.manifest_mac;
+        mac::verify_manifest(mac_key, bucket, key, &object.manifest)?;
+        Ok(Some(self.cache_object(object, notice_number)))
     }
 
-    /// Returns and caches the manifest of `key`, if a follower in this gateway's site has an authentic one.
-    async fn load_follower_manifest(&self, bucket: &str, key: &str) -> Option<Arc<Manifest>> {
-        let mac_key = &self.cluster.keys.manifest_mac;
+    /// Returns and caches `key`, if a follower in this gateway's site has an authentic manifest of it.
+    async fn load_follower_object(&self, bucket: &str, key: &str) -> Option<CachedObject> {
+        let (mac_key, notice_number) = (&self.cluster.keys.manifest_mac, self.get_notice_number());
         let is_authentic =
             |manifest: &_| mac::verify_manifest(mac_key, bucket, key, manifest).is_ok();
-        let lookup = (self.cluster.metadata).find_follower_manifest(bucket, key, is_authentic);
-        Some(self.manifests.insert(lookup.await?))
+        let lookup = (self.cluster.metadata).find_follower_object(bucket, key, is_authentic);
+        Some(self.cache_object(lookup.await?, notice_number))
+    }
+
+    fn cache_object(&self, object: PublishedObject, notice_number: u64) -> CachedObject {
+        let PublishedObject { manifest, status } = object;
+        let object = CachedObject {
+            status: status.map(|status| CachedStatus::new(&manifest, status, notice_number)),
+            manifest: Arc::new(manifest),
+        };
+        self.manifests.insert_object(object.clone());
+        object
     }
 
     /// Fails unless a key that the catalog lacks is known to be absent.
@@ -248,7 +273,9 @@ impl Objects {
     pub async fn reload_manifest(&self, name: &FileName) -> Result<Arc<Manifest>, ObjectError> {
         let lookup = self.cluster.metadata.get_latest_manifest(name.clone());
         let manifest = lookup.await?.ok_or_else(describe_missing_key)?;
-        self.accept_manifest(&name.bucket, &name.key, manifest)
+        let mac_key = &self.cluster.keys.manifest_mac;
+        mac::verify_manifest(mac_key, &name.bucket, &name.key, &manifest)?;
+        Ok(self.manifests.insert(manifest))
     }
 
     /// Returns one page of keys, which reflects every acknowledged write.
@@ -264,17 +291,6 @@ impl Objects {
             .items
             .retain(|item| !view.is_withdrawn(&request.bucket, &item.key));
         Ok(listing)
-    }
-
-    /// Authenticates and caches the `manifest` that the catalog returned for `bucket` and `key`.
-    fn accept_manifest(
-        &self,
-        bucket: &str,
-        key: &str,
-        manifest: Manifest,
-    ) -> Result<Arc<Manifest>, ObjectError> {
-        mac::verify_manifest(&self.cluster.keys.manifest_mac, bucket, key, &manifest)?;
-        Ok(self.manifests.insert(manifest))
     }
 }
 

@@ -63,6 +63,8 @@ impl Objects {
         if let Some(reversal) = withdrawal {
             metadata.record_withdrawal(reversal).await?;
         }
+        // Whoever completes an interrupted publication repeats the notice, so none is lost.
+        (metadata.announce_correction(&name, &state.exclusion)).await?;
         #[cfg(feature = "fault-injection")]
         crate::faults::check_fault("fail_publication")?;
         let published = metadata.publish_state(&state, copy).await?;

@@ -89,13 +89,15 @@ impl FormatVersion {
     pub const TREE_BUILD_PROGRESS: Self = Self(29);
     /// The traffic samples of gateways have the latencies of their reads.
     pub const SHARED_LATENCIES: Self = Self(30);
+    /// The `cluster` group lists the latest corrections, and a manifest lookup returns the key's status.
+    pub const CORRECTION_NOTICES: Self = Self(31);
 
     /// The oldest version in which a cluster runs. A peer that does not support it is refused, so a
     /// gateway activates it without asking. Earlier versions remain only in stored data and logs.
     pub const OLDEST_RUNNING: Self = Self::V18;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::SHARED_LATENCIES;
+    pub const LATEST: Self = Self::CORRECTION_NOTICES;
 }
 
 impl fmt::Display for FormatVersion {

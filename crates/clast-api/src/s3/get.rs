@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::time::Instant;
 
+use clast_client::encode_path;
 use clast_gateway::Gateway;
-use clast_metadata::Manifest;
+use clast_metadata::{CorrectionStatus, Manifest};
 use clast_stripes::read::RangeEnd;
 use futures::TryStreamExt;
 use http::header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE};
@@ -17,7 +18,7 @@ use super::byte_range::parse_byte_range;
 use super::checksum::insert_object_checksum;
 use super::conditions::{check_preconditions, is_not_modified, is_range_applicable};
 use super::error::{ErrorDetails, MapS3Error, create_custom_error};
-use super::lookup::{check_version, require_manifest};
+use super::lookup::{check_version, require_manifest_and_status};
 use super::tagging::insert_tag_headers;
 use super::{get_access_key, get_header};
 use crate::accounting::update_record;
@@ -29,9 +30,10 @@ pub(super) async fn get_object(
 ) -> S3Result<S3Response<dto::GetObjectOutput>> {
     let input = &request.input;
     let start_time = Instant::now();
-    let manifest = require_manifest(gateway, &input.bucket, &input.key).await?;
+    let (manifest, status) =
+        require_manifest_and_status(gateway, &input.bucket, &input.key).await?;
     (gateway.reader().metrics().manifest_latencies).observe(start_time.elapsed().as_secs_f64());
-    let (range, mut headers) = prepare_response(&request, &manifest, input.part_number)?;
+    let (range, mut headers) = prepare_response(&request, &manifest, &status, input.part_number)?;
     let metadata = Some(select_user_metadata(&manifest, &mut headers));
 
     let range_end = match parse_byte_range(&request.headers) {
@@ -66,8 +68,9 @@ pub(super) async fn head_object(
     request: S3Request<dto::HeadObjectInput>,
 ) -> S3Result<S3Response<dto::HeadObjectOutput>> {
     let input = &request.input;
-    let manifest = require_manifest(gateway, &input.bucket, &input.key).await?;
-    let (_, mut headers) = prepare_response(&request, &manifest, input.part_number)?;
+    let (manifest, status) =
+        require_manifest_and_status(gateway, &input.bucket, &input.key).await?;
+    let (_, mut headers) = prepare_response(&request, &manifest, &status, input.part_number)?;
     let output = dto::HeadObjectOutput {
         metadata: Some(select_user_metadata(&manifest, &mut headers)),
         ..Default::default()
@@ -83,11 +86,13 @@ pub(super) fn is_multipart(manifest: &Manifest) -> bool {
 fn prepare_response<T>(
     request: &S3Request<T>,
     manifest: &Manifest,
+    status: &CorrectionStatus,
     part_number: Option<i32>,
 ) -> S3Result<(Range<u64>, HeaderMap)> {
     check_version(find_parameter(&request.uri, "versionId").as_deref())?;
     check_preconditions(&request.headers, manifest)?;
     let mut headers = build_object_headers(manifest, &request.uri)?;
+    insert_correction_headers(&mut headers, status)?;
     if is_not_modified(&request.headers, manifest) {
         let mut error = S3Error::new(S3ErrorCode::NotModified);
         error.set_headers(headers);
@@ -111,6 +116,16 @@ fn prepare_response<T>(
     headers.insert(CONTENT_LENGTH, (range.end - range.start).into());
     insert_header(&mut headers, ACCEPT_RANGES, "bytes")?;
     Ok((range, headers))
+}
+
+fn insert_correction_headers(headers: &mut HeaderMap, status: &CorrectionStatus) -> S3Result<()> {
+    if status.is_excluded {
+        insert_header(headers, "x-clast-excluded", "true")?;
+    }
+    match &status.successor {
+        Some(key) => insert_header(headers, "x-clast-superseded-by", &encode_path(key)),
+        None => Ok(()),
+    }
 }
 
 /// Returns the nonempty range of a partial response, or `None` for the whole object.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use clast_gateway::Gateway;
-use clast_metadata::Manifest;
+use clast_metadata::{CorrectionStatus, Manifest};
 use s3s::{S3Error, S3Result, s3_error};
 
 use super::error::{ErrorDetails, MapS3Error};
@@ -29,10 +29,22 @@ pub(crate) async fn require_any_manifest(
         .get_manifest(bucket, key)
         .await
         .map_s3_error()?;
-    manifest.ok_or_else(|| {
-        s3_error!(NoSuchKey, "key {key:?} does not exist in bucket {bucket:?}")
-            .with_field("Key", key)
-    })
+    manifest.ok_or_else(|| describe_missing_key(bucket, key))
+}
+
+/// Like [`require_manifest`], and also returns whether `key` is excluded or superseded.
+pub(super) async fn require_manifest_and_status(
+    gateway: &Gateway,
+    bucket: &str,
+    key: &str,
+) -> S3Result<(Arc<Manifest>, Arc<CorrectionStatus>)> {
+    check_not_withdrawn(gateway, bucket, key)?;
+    let lookup = gateway.objects().get_manifest_and_status(bucket, key);
+    (lookup.await.map_s3_error()?).ok_or_else(|| describe_missing_key(bucket, key))
+}
+
+fn describe_missing_key(bucket: &str, key: &str) -> S3Error {
+    s3_error!(NoSuchKey, "key {key:?} does not exist in bucket {bucket:?}").with_field("Key", key)
 }
 
 pub(super) fn check_not_withdrawn(gateway: &Gateway, bucket: &str, key: &str) -> S3Result<()> {

@@ -21,6 +21,7 @@ mod get_attributes;
 pub(crate) mod guard;
 mod header_parameters;
 mod keep_alive;
+mod layout;
 mod list;
 mod listing_budget;
 pub(crate) mod lookup;
@@ -50,6 +51,7 @@ pub(crate) use self::addressing::Domains;
 pub use self::addressing::{InvalidDomain, parse_domain};
 use self::auth::Authorizer;
 pub(crate) use self::error_document::ErrorContext;
+pub use self::layout::{InvalidSiteEndpoint, SiteEndpoint};
 use self::listing_budget::ListingBudget;
 use self::operations::Operations;
 use self::routes::CustomRoutes;
@@ -74,6 +76,7 @@ impl SignedService {
         gateway: Arc<Gateway>,
         region: String,
         domains: Domains,
+        site_endpoints: Vec<SiteEndpoint>,
         admin_route: impl S3Route,
     ) -> Self {
         let mut config = S3Config::default();
@@ -85,6 +88,7 @@ impl SignedService {
                 gateway: gateway.clone(),
                 region: region.clone(),
                 domains: domains.clone(),
+                site_endpoints: site_endpoints.clone(),
                 listings: listings.clone(),
             });
             builder.set_config(config.clone());

@@ -8,16 +8,19 @@ use clast_gateway::Gateway;
 use s3s::{S3, S3Request, S3Response, S3Result, dto};
 
 use super::addressing::Domains;
+use super::layout::{SiteEndpoint, get_layout};
 use super::listing_budget::ListingBudget;
 use super::utf8_headers::restore_request;
 use super::{
     bucket, copy, delete, get, get_access_key, get_attributes, list, multipart, put, tagging,
 };
+use crate::query::find_parameter;
 
 pub(super) struct Operations {
     pub(super) gateway: Arc<Gateway>,
     pub(super) region: String,
     pub(super) domains: Domains,
+    pub(super) site_endpoints: Vec<SiteEndpoint>,
     pub(super) listings: ListingBudget,
 }
 
@@ -66,7 +69,11 @@ impl S3 for Operations {
         &self,
         request: S3Request<dto::GetObjectInput>,
     ) -> S3Result<S3Response<dto::GetObjectOutput>> {
-        get::get_object(&self.gateway, restore_request(request)).await
+        let request = restore_request(request);
+        match find_parameter(&request.uri, "layout") {
+            Some(_) => get_layout(&self.gateway, &self.site_endpoints, request).await,
+            None => get::get_object(&self.gateway, request).await,
+        }
     }
 
     async fn head_object(

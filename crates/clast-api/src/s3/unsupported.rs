@@ -183,7 +183,8 @@ pub(crate) fn is_common_parameter(name: &str) -> bool {
 pub(super) fn reject_unknown_parameters(operation: &str, uri: &Uri) -> S3Result<()> {
     let known_names = list_parameters(operation);
     for (name, _) in parse_parameters(uri) {
-        if !known_names.contains(&&*name) && !is_common_parameter(&name) {
+        let is_layout = operation == "GetObject" && name == "layout";
+        if !known_names.contains(&&*name) && !is_layout && !is_common_parameter(&name) {
             return Err(s3_error!(
                 NotImplemented,
                 "the query parameter {name:?} is not supported"

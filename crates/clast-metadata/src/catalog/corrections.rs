@@ -8,11 +8,11 @@ use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::derived::queue_file_rows;
-use super::schema::{CORRECTED_KEYS, EXCLUSIONS};
+use super::schema::{CORRECTED_KEYS, EXCLUSIONS, MANIFESTS};
 use crate::error::Outcome;
 use crate::request::Query;
 use crate::versioned::Versioned;
-use crate::{FileName, MAX_PAGE_LENGTH, Withdrawal};
+use crate::{FileName, MAX_PAGE_LENGTH, Manifest, Withdrawal};
 
 /// Exceeds the duration of a search plus the clock skew that a gateway tolerates.
 pub(crate) const RECENT_SUPERSESSION_AGE: Duration = Duration::from_secs(60 * 60);
@@ -223,6 +223,15 @@ impl Exclusion {
         }
     }
 
+    /// Returns what S3 reads report.
+    pub fn to_status(&self) -> CorrectionStatus {
+        CorrectionStatus {
+            revision: self.revision,
+            is_excluded: self.is_excluded,
+            successor: self.get_successor().map(str::to_owned),
+        }
+    }
+
     fn find_last_action(&self, sets_exclusion: bool) -> Option<&CorrectionAction> {
         let mut actions = self.history.iter().map(|correction| &correction.action);
         actions.rfind(|action| action.get_exclusion().is_some() == sets_exclusion)
@@ -236,6 +245,45 @@ impl Versioned for Exclusion {
             (None, false) => FormatVersion::CORRECTIONS,
             (Some(_), _) => FormatVersion::V18,
         }
+    }
+}
+
+/// The part of an [`Exclusion`] that S3 reads report.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CorrectionStatus {
+    /// See [`Exclusion::revision`].
+    pub revision: u64,
+    /// Whether the object is excluded or superseded.
+    pub is_excluded: bool,
+    /// See [`Exclusion::get_successor`].
+    pub successor: Option<String>,
+}
+
+/// What an S3 read needs of its key.
+#[derive(Serialize, Deserialize)]
+pub struct PublishedObject {
+    /// A published revision.
+    pub manifest: Manifest,
+    /// Absent before [`FormatVersion::CORRECTION_NOTICES`].
+    pub status: Option<CorrectionStatus>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetPublishedObject {
+    pub bucket: String,
+    pub key: String,
+}
+
+impl Query for GetPublishedObject {
+    type Response = Option<PublishedObject>;
+
+    fn execute(self, view: &ReadView, _: &Identity) -> Outcome<Option<PublishedObject>> {
+        let name = (&self.bucket, &self.key);
+        let Some(manifest) = MANIFESTS.get(view, name)? else {
+            return Ok(None);
+        };
+        let status = Some(EXCLUSIONS.get(view, name)?.unwrap_or_default().to_status());
+        Ok(Some(PublishedObject { manifest, status }))
     }
 }
 

@@ -37,7 +37,7 @@ use availability::update::UpdateTrees;
 use backfill::{AdvanceBackfill, CountKeys, GetBackfillPage, GetBackfillState, RecordSharedCopy};
 use confirmations::ConfirmKey;
 use copy_index::ListVolumeCopies;
-use corrections::ListCorrectedKeys;
+use corrections::{GetPublishedObject, ListCorrectedKeys};
 use dated_changes::ListDatedChanges;
 use derived::{
     AdvanceIndexCursor, DequeueRows, GetIndexProgress, ListQueuedRows, StartIndexGeneration,
@@ -110,6 +110,7 @@ crate::request::define_machine! {
         ListAbortedUploads,
         ScanManifests,
         GetManifest,
+        GetPublishedObject,
         GetKeyState,
         GetPosition,
         ListPendingKeys,

@@ -2,10 +2,12 @@
 
 use bytes::Bytes;
 use clast_planner::ChunkAddress;
-use clast_raft::{GroupId, RequestKind};
+use clast_raft::{GroupId, Reply, RequestKind};
+use clast_rpc::FormatVersion;
 use futures::future::try_join_all;
 
 use super::{MetadataClient, Result, Transport, decode_response, encode_request};
+use crate::catalog::corrections::GetPublishedObject;
 use crate::catalog::listing::{ListObjects, ListUploads, find_short_responses, merge_entries};
 use crate::catalog::manifests::GetManifest;
 use crate::catalog::release::{
@@ -18,34 +20,30 @@ use crate::catalog::{CatalogCommand, CatalogQuery};
 use crate::request::{Command, Query};
 use crate::{
     FileName, ListRequest, Listing, Manifest, ManifestInsert, ObjectSummary, Part, PartListing,
-    UniqueId, Upload, UploadRef, UploadState,
+    PublishedObject, UniqueId, Upload, UploadRef, UploadState,
 };
 
 impl MetadataClient {
-    /// Returns a published manifest of a key, if a follower in this process's site has one that `is_authentic`.
+    /// Returns a published key, if a follower in this process's site has a manifest that `is_authentic`.
     /// A follower may lag, so `None` does not show that the key is absent.
-    pub async fn find_follower_manifest(
+    pub async fn find_follower_object(
         &self,
         bucket: &str,
         key: &str,
         is_authentic: impl Fn(&Manifest) -> bool,
-    ) -> Option<Manifest> {
+    ) -> Option<PublishedObject> {
         let group = GroupId::Catalog(self.compute_shard(bucket, key));
+        let (query, decode_object) = self.encode_object_query(bucket, key);
         let decode_reply = |reply| {
-            let manifest: Option<Manifest> = decode_response(&reply).ok()?;
-            (manifest.as_ref().is_none_or(&is_authentic)).then_some(manifest)
+            let object = decode_object(&reply).ok()?;
+            let is_valid = (object.iter()).all(|object| is_authentic(&object.manifest));
+            is_valid.then_some(object)
         };
-        let query = encode_manifest_query(bucket, key);
         (self.transport.query_follower(group, query, decode_reply)).await?
     }
 }
 
-fn encode_manifest_query(bucket: &str, key: &str) -> Bytes {
-    encode_request::<CatalogQuery>(GetManifest {
-        bucket: bucket.to_owned(),
-        key: key.to_owned(),
-    })
-}
+type ObjectDecoder = fn(&Reply) -> Result<Option<PublishedObject>>;
 
 impl<T: Transport> MetadataClient<T> {
     /// Returns the shard of a key. The hash function is part of the stored format.
@@ -96,16 +94,35 @@ impl<T: Transport> MetadataClient<T> {
         self.propose_to_shard(shard, insert).await
     }
 
-    /// Returns a published manifest of a key, which may not be its latest revision.
-    pub async fn get_manifest(&self, bucket: &str, key: &str) -> Result<Option<Manifest>> {
+    fn encode_object_query(&self, bucket: &str, key: &str) -> (Bytes, ObjectDecoder) {
+        let (bucket, key) = (bucket.to_owned(), key.to_owned());
+        if self.transport.get_active_format() >= FormatVersion::CORRECTION_NOTICES {
+            let query = encode_request::<CatalogQuery>(GetPublishedObject { bucket, key });
+            return (query, decode_response);
+        }
+        let query = encode_request::<CatalogQuery>(GetManifest { bucket, key });
+        (query, |reply| {
+            let (manifest, status): (Option<Manifest>, _) = (decode_response(reply)?, None);
+            Ok(manifest.map(|manifest| PublishedObject { manifest, status }))
+        })
+    }
+
+    /// Returns a published state of a key, which may not be its latest.
+    pub async fn get_object(&self, bucket: &str, key: &str) -> Result<Option<PublishedObject>> {
         let shard = self.compute_shard(bucket, key);
         let group = GroupId::Catalog(shard);
-        let query = encode_manifest_query(bucket, key);
+        let (query, decode_object) = self.encode_object_query(bucket, key);
         // Content is immutable, so only "not found" needs the confirmation of a quorum.
-        match decode_response(&self.transport.query_committed(group, query.clone()).await?)? {
-            None => decode_response(&self.call_shard(shard, RequestKind::Query, query).await?),
-            manifest => Ok(manifest),
+        match decode_object(&self.transport.query_committed(group, query.clone()).await?)? {
+            None => decode_object(&self.call_shard(shard, RequestKind::Query, query).await?),
+            object => Ok(object),
         }
+    }
+
+    /// Returns the manifest of [`Self::get_object`].
+    pub async fn get_manifest(&self, bucket: &str, key: &str) -> Result<Option<Manifest>> {
+        let object = self.get_object(bucket, key).await?;
+        Ok(object.map(|object| object.manifest))
     }
 
     /// Returns the latest published revision of the manifest of `name`.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use clast_planner::epochs::COUNTER_VALUES_PER_EPOCH;
+use clast_rpc::FormatVersion;
 use futures::future::try_join_all;
 
 use super::{MetadataClient, Result, Transport};
@@ -10,6 +11,7 @@ use crate::catalog::corrections::ListCorrectedKeys;
 use crate::catalog::position::GetPosition;
 use crate::catalog::recovery::RestoreExclusion;
 use crate::catalog::secondary::SetExclusion;
+use crate::cluster::correction_notices::{AnnounceCorrection, NameHash};
 use crate::cluster::withdrawals::{
     AcknowledgeWithdrawals, GetWithdrawal, GetWithdrawalAcknowledgements, RecordWithdrawal,
 };
@@ -45,6 +47,21 @@ impl<T: Transport> MetadataClient<T> {
         };
         let shards = 0..self.transport.get_catalog_shard_count();
         Ok(try_join_all(shards.map(list_shard)).await?.concat())
+    }
+
+    /// Tells all gateways that the key `name` is about to have `exclusion`, if that can change its status.
+    pub async fn announce_correction(&self, name: &FileName, exclusion: &Exclusion) -> Result<()> {
+        let mut actions = (exclusion.history.iter()).map(|correction| &correction.action);
+        if self.transport.get_active_format() < FormatVersion::CORRECTION_NOTICES
+            || !actions.any(|action| action.get_exclusion().is_some())
+        {
+            return Ok(());
+        }
+        self.propose_to_cluster(AnnounceCorrection {
+            name_hash: NameHash::new(&name.bucket, &name.key),
+            revision: exclusion.revision,
+        })
+        .await
     }
 
     /// Makes `withdrawal` known to all gateways, unless its key has a later revision.

@@ -19,13 +19,14 @@ use clast_rpc::{Identity, encoding};
 use serde::{Deserialize, Serialize};
 
 use super::conflicts::KeyConflict;
+use super::correction_notices::CorrectionNotice;
 use super::findings::NodeFindings;
 use super::losses::AcknowledgedLoss;
 use super::schema::{
-    ACCESS_KEYS, ACKNOWLEDGED_LOSSES, BUCKETS, CHANGES, ENTITY_REVISIONS, FINDINGS, GATEWAYS,
-    KEY_CONFLICTS, MATRICES, NODES, PROVISIONAL_SITE_LIMIT, REPAIR_COUNTERS, SCRUB_PROGRESS,
-    SCRUB_REQUEST, SITES, STUCK_VOLUMES, Sequence, StoredVolume, TEMPLATE_MATRIX, VOLUME_HEADS,
-    WITHDRAWALS, get_next_generation,
+    ACCESS_KEYS, ACKNOWLEDGED_LOSSES, BUCKETS, CHANGES, CORRECTION_NOTICES, ENTITY_REVISIONS,
+    FINDINGS, GATEWAYS, KEY_CONFLICTS, MATRICES, NODES, PROVISIONAL_SITE_LIMIT, REPAIR_COUNTERS,
+    SCRUB_PROGRESS, SCRUB_REQUEST, SITES, STUCK_VOLUMES, Sequence, StoredVolume, TEMPLATE_MATRIX,
+    VOLUME_HEADS, WITHDRAWALS, get_next_generation,
 };
 use super::scrub::{ScrubProgress, ScrubRequest};
 use super::security::{SECURITY_STATE, SecurityState};
@@ -67,6 +68,8 @@ pub(super) enum Entity {
     Security,
     AcknowledgedLoss(VolumeId),
     Withdrawal(FileName),
+    /// With its index in the ring.
+    CorrectionNotice(u64),
     /// With the alternate key.
     KeyConflict(FileName),
     ProvisionalSiteLimit,
@@ -96,6 +99,7 @@ pub(crate) enum Change {
     AcknowledgedLoss(VolumeId, AcknowledgedLoss),
     /// With its sequence number.
     Withdrawal((u64, Withdrawal)),
+    CorrectionNotice(CorrectionNotice),
     KeyConflict(KeyConflict),
     ProvisionalSiteLimit(bool),
 }
@@ -150,6 +154,9 @@ fn load_change(view: &ReadView, entity: Entity) -> Outcome<Change> {
         }
         Entity::Bucket(name) => Change::Bucket(BUCKETS.get_referenced(view, name)?),
         Entity::Withdrawal(name) => Change::Withdrawal(WITHDRAWALS.get_referenced(view, name)?),
+        Entity::CorrectionNotice(index) => {
+            Change::CorrectionNotice(CORRECTION_NOTICES.get_referenced(view, index)?)
+        }
         Entity::KeyConflict(name) => Change::KeyConflict(KEY_CONFLICTS.get_referenced(view, name)?),
         Entity::ProvisionalSiteLimit => {
             Change::ProvisionalSiteLimit(PROVISIONAL_SITE_LIMIT.get_referenced(view, ())?)

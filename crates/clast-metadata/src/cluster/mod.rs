@@ -4,6 +4,7 @@ pub(crate) mod access;
 pub(crate) mod changes;
 pub(crate) mod checkpoints;
 pub(crate) mod conflicts;
+pub(crate) mod correction_notices;
 pub(crate) mod disks;
 pub(crate) mod findings;
 pub(crate) mod gateways;
@@ -44,6 +45,7 @@ use changes::ListChanges;
 use checkpoints::{DeleteCheckpoint, ListCheckpoints, RecordCheckpoint};
 use clast_raft::{Candidate, MachineError, ReadView};
 use conflicts::RecordKeyConflict;
+use correction_notices::AnnounceCorrection;
 use disks::{ListOwnDisks, ListOwnDrainingDisks, UpdateDisks};
 use findings::{LiftQuarantine, RecordFinding};
 use gateways::{AnnounceGatewayStop, ExpireLease, RegisterGateway, RenewLease};
@@ -144,6 +146,7 @@ crate::request::define_machine! {
         RecordKeyConflict,
         RecordWithdrawal,
         AcknowledgeWithdrawals,
+        AnnounceCorrection,
     },
     ClusterQuery {
         GetRecoveryEpoch,

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::changes::Entity;
 use super::conflicts::KeyConflict;
+use super::correction_notices::CorrectionNotice;
 use super::findings::NodeFindings;
 use super::losses::AcknowledgedLoss;
 use super::scrub::{ScrubProgress, ScrubRequest};
@@ -90,6 +91,8 @@ pub(super) const ACKNOWLEDGED_LOSSES: Table<AcknowledgedLoss> = Table::new(43);
 pub(super) const WITHDRAWALS: Table<(u64, Withdrawal)> = Table::new(80);
 /// One row: the last sequence number of [`WITHDRAWALS`] that each gateway obeys, by its name.
 pub(super) const WITHDRAWAL_ACKNOWLEDGEMENTS: Table<BTreeMap<String, u64>> = Table::new(81);
+/// By index in their ring.
+pub(super) const CORRECTION_NOTICES: Table<CorrectionNotice> = Table::new(82);
 /// By bucket and alternate key.
 pub(super) const KEY_CONFLICTS: Table<KeyConflict> = Table::new(91);
 /// Each with its shard, by shard.
@@ -133,6 +136,7 @@ pub(super) enum Sequence {
     Gateway = 4,
     Volume = 5,
     Generation = 6,
+    CorrectionNotice = 7,
 }
 
 impl Sequence {

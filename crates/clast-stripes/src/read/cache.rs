@@ -127,7 +127,7 @@ impl RunCache {
     pub async fn get_or_fetch<F>(
         self: &Arc<Self>,
         reads: &[ChunkRead],
-        get_weight: impl Fn(RunKey) -> f64,
+        get_weight: impl Fn(&RunRead) -> f64,
         fetch: impl Fn(Arc<[ChunkRead]>) -> F,
     ) -> Result<SymbolMap, ReadError>
     where
@@ -223,14 +223,14 @@ impl RunCache {
     fn claim_symbols<F>(
         self: &Arc<Self>,
         reads: &[ChunkRead],
-        get_weight: impl Fn(RunKey) -> f64,
+        get_weight: impl Fn(&RunRead) -> f64,
         fetch: impl FnOnce(Arc<[ChunkRead]>) -> F,
     ) -> (SymbolMap, Vec<JoinedFetch>)
     where
         F: Future<Output = Result<SymbolMap, ReadError>> + Send + 'static,
     {
         let requests = Vec::from_iter(RunRead::split_reads(reads).into_iter().map(|run| {
-            let weight = get_weight(run.key);
+            let weight = get_weight(&run);
             (run, weight)
         }));
         // No future may be dropped under the lock, because its registration takes the lock.

@@ -148,8 +148,9 @@ impl Fetcher {
             let fetcher = self.clone();
             async move { fetcher.load_symbols(&reads, origin).await }
         };
-        let get_weight =
-            |key| (self.shared_cache.as_ref()).map_or(1.0, |cache| cache.get_request_weight(key));
+        let get_weight = |run: &_| {
+            (self.shared_cache.as_ref()).map_or(1.0, |cache| cache.get_request_weight(run))
+        };
         cache.get_or_fetch(reads, get_weight, fetch).await
     }
 

@@ -11,6 +11,7 @@
 //! | `fetch`, `cache` | Read a segment, keep verified runs and merge concurrent fetches |
 //! | `disk_cache` | Keeps runs on a local disk |
 //! | `shared_cache` | Reads runs from the memory of other gateways, and serves theirs |
+//! | `locality` | Finds the site that stores a run |
 //! | `run` | Identifies and verifies a run in the caches |
 //! | `window` | Groups the chunks that one request per holder can read |
 //! | `replacement` | Falls back to single chunks, and to another address of a lost or released one |
@@ -33,6 +34,7 @@ mod fragments;
 mod hedge;
 mod holders;
 mod latency;
+mod locality;
 mod memory;
 mod metrics;
 mod recoded;
@@ -55,6 +57,7 @@ use std::{ops::Range, pin::Pin, sync::Arc, time::Instant};
 use bytes::Bytes;
 use clast_common::task::start_task;
 use clast_metadata::{ChunkRef, Stripe, StripeList};
+use clast_planner::SiteId;
 use clast_rpc::{Router, TransportConfig};
 use clast_runtime::admission::{Admission, INTERNAL_ACCESS_KEY, Permit};
 use clast_runtime::cluster::ClusterHandle;
@@ -226,6 +229,12 @@ impl Reader {
             range,
             self.max_segment_length,
         )
+    }
+
+    /// Returns ranges of `stripes` in file order, each with the site that stores it.
+    pub fn locate_ranges(&self, stripes: &StripeList) -> Vec<(Range<u64>, SiteId)> {
+        let cluster = &self.fetcher.cluster;
+        locality::locate_ranges(&cluster.get_view(), cluster.profile, stripes)
     }
 
     pub fn metrics(&self) -> &metrics::ReadMetrics {

@@ -7,6 +7,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use clast_codec::{Hash, Profile, hash_chunk, hash_symbol};
+use clast_planner::VolumeId;
 use serde::{Deserialize, Serialize};
 
 use super::window::{ChunkRead, IndexSet, Symbol, SymbolMap, collect_indices, iter_indices};
@@ -17,6 +18,9 @@ pub(super) type RunKey = u64;
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct RunRead {
     pub key: RunKey,
+    /// Only the reading gateway needs it.
+    #[serde(skip)]
+    pub volume: VolumeId,
     pub symbol_index: usize,
     /// The same for all chunks of a stripe.
     pub chunk_length: usize,
@@ -39,6 +43,7 @@ impl RunRead {
             runs.extend(iter_indices(symbols).map(|symbol_index| {
                 Self {
                     key: RunKey::from_le_bytes(stripe_key).wrapping_add(symbol_index as u64),
+                    volume: stripe[0].chunk.address.volume,
                     symbol_index,
                     chunk_length: stripe[0].chunk.address.length as usize,
                     chunks: (stripe.iter().enumerate())

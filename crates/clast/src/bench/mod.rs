@@ -5,6 +5,7 @@ mod report;
 
 use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
@@ -12,8 +13,8 @@ use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use clast_client::{Client, ClientConfig};
 use clast_load::{
-    Burst, Dataset, KeyDistribution, LoadReport, RangeSelection, ReadLoad, Target, Workload,
-    WriteLoad, run_workload,
+    Burst, Dataset, KeyDistribution, LayoutRouting, LoadReport, RangeSelection, ReadLoad, Target,
+    Workload, WriteLoad, run_workload,
 };
 use humantime::{Duration, Timestamp};
 
@@ -35,6 +36,14 @@ enum Distribution {
     Zipf,
     /// Half uniform and half Zipf
     Mixed,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum LayoutUse {
+    /// Request the layout of each object once
+    Cached,
+    /// Request it before every read
+    Uncached,
 }
 
 #[derive(Args)]
@@ -75,6 +84,9 @@ pub struct BenchArguments {
     /// Read whole objects instead of ranges
     #[arg(long, conflicts_with_all = ["read_size", "unaligned"])]
     whole_objects: bool,
+    /// Read from the sites that store the bytes, as `clast get` does [default: plain S3 requests]
+    #[arg(long, value_name = "MODE")]
+    layouts: Option<LayoutUse>,
     /// How reads choose a key
     #[arg(long, default_value = "uniform")]
     distribution: Distribution,
@@ -270,6 +282,8 @@ impl BenchArguments {
         };
         Ok(Target {
             clients,
+            routing: (self.layouts)
+                .map(|mode| Arc::new(LayoutRouting::new(mode == LayoutUse::Cached))),
             server_pids,
         })
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use clast_client::Client;
+use clast_client::{Client, FileLayout, RoutedRange, SiteRouter};
 use clast_planner::{RangeSet, split_range};
 use futures::future::Either;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -19,6 +19,8 @@ use super::output_file::OutputFile;
 use super::salvage::{Salvager, create_probe_client};
 use super::transfer::{FileTransfer, Outcome, PART_SIZE, TransferArguments, TransferContext};
 use crate::object_url::ObjectUrl;
+
+const MIN_ROUTED_SIZE: u64 = 4 << 20;
 
 #[derive(Args)]
 pub struct GetArguments {
@@ -72,12 +74,22 @@ impl GetArguments {
             file.as_ref()
                 .is_ok_and(|file| self.find_link(&file.path).is_some())
         });
-        let link_lock = RwLock::new(());
+        let (link_lock, router) = (RwLock::new(()), SiteRouter::default());
         let download_missing = async |context: &TransferContext, file: &FileTransfer| {
             let _guard = match self.find_link(&file.path) {
                 None => Either::Left(link_lock.read().await),
                 Some(_) => Either::Right(link_lock.write().await),
             };
+            // A short file of a directory is not worth the request. A salvage needs one gateway's verdict.
+            let mut layout = FileLayout::default();
+            if !self.salvage && (object_size.is_some() || file.size() >= MIN_ROUTED_SIZE) {
+                layout = (context.client.get_layout(&file.url.bucket, &file.url.key)).await?;
+            }
+            if object_size.is_some() {
+                context
+                    .progress
+                    .suspend(|| warn_of_correction(&file.url, &layout));
+            }
             if self.range.is_none()
                 && file.path.is_file()
                 && has_same_content(
@@ -93,7 +105,7 @@ impl GetArguments {
             let is_whole = object_size.is_none_or(|size| size == file.size());
             let download = async {
                 let output = self.create_output(&file.path)?;
-                download_file(context, file, output, salvager, is_whole).await
+                download_file(context, &router, file, &layout, output, salvager, is_whole).await
             };
             download
                 .await
@@ -183,6 +195,14 @@ impl GetArguments {
     }
 }
 
+fn warn_of_correction(url: &ObjectUrl, layout: &FileLayout) {
+    match &layout.superseded_by {
+        Some(successor) => eprintln!("warning: {url} is superseded by the key {successor:?}"),
+        None if layout.is_excluded => eprintln!("warning: {url} is excluded from time queries"),
+        None => {}
+    }
+}
+
 /// Maps `relative_key` to a path under `directory`, refusing keys that would leave it or collide with another key.
 fn join_key(directory: &Path, relative_key: &str) -> anyhow::Result<PathBuf> {
     ensure!(
@@ -197,20 +217,26 @@ fn join_key(directory: &Path, relative_key: &str) -> anyhow::Result<PathBuf> {
 /// Fills and persists `output`. If `transfer` `is_whole`, compares it with the content hash first.
 async fn download_file(
     context: &TransferContext,
+    router: &SiteRouter,
     transfer: &FileTransfer,
+    layout: &FileLayout,
     output: OutputFile,
     salvager: Option<Salvager<'_>>,
     is_whole: bool,
 ) -> anyhow::Result<Outcome> {
     let (file, ObjectUrl { bucket, key }) =
         (Arc::new(output.as_file().try_clone()?), &transfer.url);
-    let download_part = async |part: Range<u64>| {
+    let download_part = async |part: RoutedRange<'_>| {
         let _permit = context.part_permits.acquire().await?;
         let extents = match &salvager {
-            Some(salvager) => salvager.read_part(part).await?,
+            Some(salvager) => salvager.read_part(part.range).await?,
             None => vec![(
-                part.clone(),
-                Some(context.client.get_range(bucket, key, part).await?),
+                part.range.clone(),
+                Some(
+                    router
+                        .get_range(&context.client, bucket, key, &part)
+                        .await?,
+                ),
             )],
         };
         let mut gaps = Vec::new();
@@ -231,7 +257,11 @@ async fn download_file(
         }
         Ok(gaps)
     };
-    let parts = stream::iter(split_range(transfer.range.clone(), PART_SIZE)).map(download_part);
+    let site_parts = layout.split_range(transfer.range.clone());
+    let parts = site_parts.iter().flat_map(|part| {
+        split_range(part.range.clone(), PART_SIZE).map(|range| RoutedRange { range, ..*part })
+    });
+    let parts = stream::iter(parts).map(download_part);
     let gaps = RangeSet::from_iter(
         parts
             .buffer_unordered(context.concurrency)

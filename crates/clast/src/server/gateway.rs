@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::{ArgAction, Args};
-use clast_api::{AccessLog, ApiConfig, CorsOrigin, CorsPolicy, Endpoints, TlsFiles};
+use clast_api::{AccessLog, ApiConfig, CorsOrigin, CorsPolicy, Endpoints, SiteEndpoint, TlsFiles};
 use clast_gateway::status::StartupMonitor;
 use clast_gateway::{AccessKeyPair, Gateway, GatewayConfig, UnregisteredGateway};
 use clast_planner::repair::RepairMode;
@@ -59,6 +59,14 @@ pub struct GatewayArguments {
         value_parser = clast_api::parse_domain
     )]
     domains: Vec<String>,
+    /// Where clients reach the gateways of each site. `clast get` and the Python package then read each range from the site that stores it
+    #[arg(
+        long,
+        env = "CLAST_SITE_ENDPOINTS",
+        value_name = "SITE=URL",
+        value_delimiter = ','
+    )]
+    site_endpoints: Vec<SiteEndpoint>,
     /// Origins of web pages that may send signed requests and use presigned URLs; `*` allows all
     #[arg(
         long,
@@ -202,6 +210,7 @@ impl GatewayArguments {
             region: self.region,
             station_proxy: self.station_url,
             domains: self.domains,
+            site_endpoints: self.site_endpoints,
             cors: CorsPolicy {
                 origins: self.cors_origins,
                 allows_public_reads: self.cors_public_reads,

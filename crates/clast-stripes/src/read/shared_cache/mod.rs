@@ -1,6 +1,7 @@
 //! Joins the memory caches of all gateways into one, so that a popular run is stored once.
 //!
-//! Rendezvous hashing gives each run an *owner*. A gateway reports its misses to their owners, which
+//! Rendezvous hashing gives each run an *owner* among the gateways of the site that stores it, so a read
+//! that a client has sent to that site stays there. A gateway reports its misses to their owners, which
 //! thus know the requests of the whole cluster, and answer with a *listing* of the runs that they hold
 //! or would store. A read asks an owner only for listed chunks, so any other miss costs no round trip.
 //! An owner never reads from the nodes for another gateway: the next one that fetches a listed run sends it.
@@ -24,7 +25,7 @@ use std::time::Duration;
 
 use clast_codec::Profile;
 use clast_metadata::{ClusterView, ClusterWatcher};
-use clast_planner::{GatewayId, rendezvous};
+use clast_planner::{GatewayId, SiteId, rendezvous};
 use clast_rpc::{Bundle, Client, Payload, Peer, Router, TransportConfig};
 use clast_runtime::metrics::AddMetric;
 use futures::future::{Either, select, try_join};
@@ -38,6 +39,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::owner::{CONNECTION_COUNT, Owner, Route};
 use self::protocol::{InvalidRun, ReadRun, ReportMisses, StoreRun, decode_symbols, encode_symbols};
 use super::cache::RunCache;
+use super::locality::find_symbol_site;
 use super::run::{RunKey, RunRead};
 use super::window::{ChunkRead, IndexSet, SymbolMap};
 
@@ -76,6 +78,7 @@ impl SharedCacheMetrics {
 
 struct Member {
     gateway: GatewayId,
+    site: SiteId,
     /// With the task of its reports. `None` for this gateway.
     owner: Option<(Arc<Owner>, AbortOnDropHandle<()>)>,
 }
@@ -86,17 +89,31 @@ pub(super) struct SharedCache {
     memory: Arc<RunCache>,
     clients: Arc<[Client; CONNECTION_COUNT]>,
     members: RwLock<Vec<Member>>,
+    view: RwLock<Arc<ClusterView>>,
     store_permits: Arc<Semaphore>,
     metrics: Arc<SharedCacheMetrics>,
 }
 
-/// Returns the gateways that offer their caches, with the name and the address of each.
-fn list_members(view: &ClusterView) -> Vec<(GatewayId, &str, SocketAddr)> {
+/// Returns the gateways that offer their caches, with the site, the name and the address of each.
+fn list_members(view: &ClusterView) -> Vec<(GatewayId, SiteId, &str, SocketAddr)> {
     let records = (view.gateways()).filter(|record| record.is_live && !record.is_stopping);
     Vec::from_iter(records.filter_map(|record| {
         let address = record.condition.as_ref()?.cache_address?;
-        Some((record.session.gateway, record.name.as_str(), address))
+        Some((
+            record.session.gateway,
+            record.site,
+            record.name.as_str(),
+            address,
+        ))
     }))
+}
+
+/// Returns the member of `site` with the highest score for `key`, or that of all members if the site has none.
+fn choose_member(members: &[Member], key: RunKey, site: Option<SiteId>) -> Option<&Member> {
+    members.iter().max_by_key(|member| {
+        let score = rendezvous::compute_fast_score(key, member.gateway);
+        (Some(member.site) == site, score)
+    })
 }
 
 impl SharedCache {
@@ -114,6 +131,7 @@ impl SharedCache {
             memory,
             clients: Arc::new(std::array::from_fn(create_client)),
             members: RwLock::default(),
+            view: RwLock::default(),
             store_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_STORE_COUNT)),
             metrics: Arc::new(SharedCacheMetrics::register_in(registry)),
         }
@@ -125,16 +143,17 @@ impl SharedCache {
         loop {
             let view = Arc::clone(&views.borrow_and_update());
             self.set_members(&list_members(&view));
+            *self.view.write() = view;
             if views.changed().await.is_err() {
                 return;
             }
         }
     }
 
-    fn set_members(&self, entries: &[(GatewayId, &str, SocketAddr)]) {
+    fn set_members(&self, entries: &[(GatewayId, SiteId, &str, SocketAddr)]) {
         let mut members = self.members.write();
         let mut owners = Vec::from_iter(members.drain(..).filter_map(|member| member.owner));
-        members.extend(entries.iter().map(|&(gateway, name, address)| {
+        members.extend(entries.iter().map(|&(gateway, site, name, address)| {
             let peer = Peer::new(name, address);
             let owner = match owners.iter().position(|(owner, _)| owner.peer == peer) {
                 _ if gateway == self.gateway => None,
@@ -145,21 +164,34 @@ impl SharedCache {
                     Some((owner, AbortOnDropHandle::new(task)))
                 }
             };
-            Member { gateway, owner }
+            Member {
+                gateway,
+                site,
+                owner,
+            }
         }));
     }
 
-    /// Returns the owner of `key`, unless that is this gateway.
-    fn find_owner(&self, key: RunKey) -> Option<Arc<Owner>> {
+    /// Returns the owner of `run`, unless that is this gateway.
+    fn find_owner(&self, run: &RunRead) -> Option<Arc<Owner>> {
+        let site = find_symbol_site(&self.view.read(), run.volume, run.symbol_index);
         let members = self.members.read();
-        let member = (members.iter())
-            .max_by_key(|member| rendezvous::compute_fast_score(key, member.gateway))?;
+        let member = choose_member(&members, run.key, site)?;
         Some(member.owner.as_ref()?.0.clone())
     }
 
-    /// Returns the weight of a request of this gateway for `key` in the score of that run.
-    pub fn get_request_weight(&self, key: RunKey) -> f64 {
-        match self.find_owner(key).is_some_and(|owner| owner.is_usable()) {
+    /// Returns whether this gateway is the first choice of its site for `key`, as the owner always is.
+    /// The key alone does not tell which site stores the run.
+    fn may_own_run(&self, key: RunKey) -> bool {
+        let members = self.members.read();
+        let site =
+            (members.iter()).find_map(|member| member.owner.is_none().then_some(member.site));
+        choose_member(&members, key, site).is_none_or(|member| member.owner.is_none())
+    }
+
+    /// Returns the weight of a request of this gateway for `run` in its score.
+    pub fn get_request_weight(&self, run: &RunRead) -> f64 {
+        match self.find_owner(run).is_some_and(|owner| owner.is_usable()) {
             true => COPY_WEIGHT,
             false => 1.0,
         }
@@ -172,7 +204,7 @@ impl SharedCache {
         router.register(move |_, ReportMisses(keys), _| {
             cache.memory.count_requests(&keys);
             let mut listing = cache.memory.list_runs();
-            listing.retain(|&(key, _)| cache.find_owner(key).is_none());
+            listing.retain(|&(key, _)| cache.may_own_run(key));
             async move { Ok((listing, Payload::empty())) }
         });
         let cache = self.clone();
@@ -199,7 +231,7 @@ impl SharedCache {
     ) -> Result<SymbolMap, E> {
         let (mut held_runs, mut requested_runs) = (Vec::new(), Vec::new());
         for run in RunRead::split_reads(&reads) {
-            if let Some(owner) = self.find_owner(run.key) {
+            if let Some(owner) = self.find_owner(&run) {
                 match owner.route_run(&run) {
                     Route::Read => held_runs.push((owner, run)),
                     Route::Store(held_chunks) => requested_runs.push((owner, run, held_chunks)),

@@ -257,6 +257,7 @@ mod tests {
     fn create_run(key: RunKey, chunk_indices: &[usize]) -> RunRead {
         RunRead {
             key,
+            volume: Default::default(),
             symbol_index: 0,
             chunk_length: 1,
             chunks: Vec::from_iter(chunk_indices.iter().map(|&index| (index, Hash::default()))),

@@ -68,7 +68,12 @@ fn start_caches(create_router: impl FnOnce(&Arc<SharedCache>) -> Router) -> [Arc
     });
     let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
     for cache in [&reader, &owner] {
-        cache.set_members(&[(owner.gateway, "owner", listener.local_addr().unwrap())]);
+        cache.set_members(&[(
+            owner.gateway,
+            SiteId(0),
+            "owner",
+            listener.local_addr().unwrap(),
+        )]);
     }
     let (router, transport) = (create_router(&owner), TransportConfig::default());
     tokio::spawn(serve(
@@ -185,5 +190,24 @@ fn payload_is_refused_if_any_byte_or_its_description_is_wrong() {
         let mut run = run.clone();
         change(&mut run);
         assert_eq!(decode(&run, &payload), Err(InvalidRun));
+    }
+}
+
+#[test]
+fn owner_is_in_the_site_of_its_run_and_is_the_first_choice_of_its_own_site() {
+    let members = Vec::from_iter((0..6).map(|index| Member {
+        gateway: GatewayId(index),
+        site: SiteId((index % 3).try_into().unwrap()),
+        owner: None,
+    }));
+    for (site, expected_owner_count) in [(Some(SiteId(1)), 2), (Some(SiteId(3)), 6), (None, 6)] {
+        let owners = std::collections::BTreeSet::from_iter((0..200).map(|key| {
+            let owner = choose_member(&members, key, site).unwrap();
+            let first_choice = choose_member(&members, key, Some(owner.site)).unwrap();
+            assert_eq!(first_choice.gateway, owner.gateway);
+            assert!(expected_owner_count == 6 || Some(owner.site) == site);
+            owner.gateway
+        }));
+        assert_eq!(owners.len(), expected_owner_count);
     }
 }
