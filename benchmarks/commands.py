@@ -22,7 +22,7 @@ from typing import Any, TypeVar
 
 import boto3  # type: ignore[import-untyped]
 import requests
-from botocore.config import Config  # type: ignore[import-untyped]
+from botocore.config import Config
 from requests.auth import HTTPDigestAuth
 from systems import PROGRAM, Clast, start_clast
 from waveform_data import EPOCH, RECORD_LENGTH, Layout

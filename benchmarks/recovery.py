@@ -16,7 +16,7 @@ from functools import partial
 from typing import Any
 
 import boto3  # type: ignore[import-untyped]
-from botocore.config import Config  # type: ignore[import-untyped]
+from botocore.config import Config
 from systems import Clast, start_clast, sum_cpu_seconds, wait_until
 
 BUCKET = "archive"

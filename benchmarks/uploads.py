@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 import boto3  # type: ignore[import-untyped]
-import s3fs  # type: ignore[import-untyped]
+import s3fs
 
 BUCKET = "uploads"
 READ_SIZE = 4 << 20

@@ -38,3 +38,14 @@ def run_client(
         text=True,
         timeout=COMMAND_TIMEOUT_SECONDS,
     )
+
+
+def get_storage_options(cluster) -> dict:
+    """Return the arguments of an fsspec file system with the administrator's key."""
+    description = cluster.description
+    return {
+        "endpoint_url": cluster.endpoint,
+        "key": description["access_key"],
+        "secret": description["secret_key"],
+        "skip_instance_cache": True,
+    }
