@@ -119,7 +119,7 @@ impl ApiConfig {
             domains: s3::Domains::new(&self.domains),
             cors: self.cors.clone(),
             access_log: self.access_log.clone(),
-            tls: (self.tls.clone().map(TlsFiles::create_acceptor)).transpose()?,
+            tls: (self.tls.clone().map(TlsFiles::create_server_config)).transpose()?,
             client_timeout: self.client_timeout,
             max_connection_count: self.max_connection_count,
             refusal_count: Default::default(),

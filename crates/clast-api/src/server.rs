@@ -7,6 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_tls::TlsStream;
 use http::header::CONNECTION;
 use http::{HeaderValue, Request};
 use hyper::body::Incoming;
@@ -17,11 +18,10 @@ use prometheus_client::metrics::counter::Counter;
 use rustix::net::sockopt::set_tcp_user_timeout;
 use s3s::{Body, HttpRequest, HttpResponse, s3_error};
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SetOnce};
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -36,10 +36,6 @@ use crate::startup::StartupRouter;
 /// Connections beyond the limit that are being refused. Yet more wait in the listen backlog.
 const MAX_REFUSAL_COUNT: usize = 256;
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
-/// Holds one TLS record; rustls alone reads 4 KiB per system call.
-const TLS_READ_BUFFER_LENGTH: usize = 17 << 10;
-/// The default of 64 KiB plus record headers would send a short packet after each full one.
-const TLS_SEND_BUFFER_LENGTH: usize = 240 << 10;
 /// `TCP_NOTSENT_LOWAT`. By default, the kernel holds up to 4 MiB for each slow client.
 const MAX_UNSENT_LENGTH: u32 = 1 << 20;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -57,7 +53,7 @@ pub(crate) struct HttpServer {
     pub(crate) domains: Domains,
     pub(crate) cors: CorsPolicy,
     pub(crate) access_log: Option<Arc<AccessLog>>,
-    pub(crate) tls: Option<TlsAcceptor>,
+    pub(crate) tls: Option<Arc<rustls::ServerConfig>>,
     pub(crate) client_timeout: Duration,
     pub(crate) max_connection_count: usize,
     pub(crate) refusal_count: Counter,
@@ -215,16 +211,10 @@ impl Connection {
         SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_LENGTH)?;
         let record = RequestRecord::new(peer, self.server.access_log.clone());
         let requests = track_requests(record, async {
-            let Some(acceptor) = &self.server.tls else {
+            let Some(config) = self.server.tls.clone() else {
                 return self.serve_requests(stream, peer).await;
             };
-            let mut stream = timeout(
-                TLS_HANDSHAKE_TIMEOUT,
-                acceptor.accept(BufReader::with_capacity(TLS_READ_BUFFER_LENGTH, stream)),
-            )
-            .await??;
-            let (_, session) = stream.get_mut();
-            session.set_buffer_limit(Some(TLS_SEND_BUFFER_LENGTH));
+            let stream = timeout(TLS_HANDSHAKE_TIMEOUT, TlsStream::accept(config, stream)).await??;
             self.serve_requests(stream, peer).await
         });
         match &self.service_permit {

@@ -6,14 +6,13 @@ use std::path::PathBuf;
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
-use clast_rpc::create_crypto_provider;
+use clast_tls::create_crypto_provider;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio_rustls::TlsAcceptor;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -35,8 +34,8 @@ pub struct TlsError {
 }
 
 impl TlsFiles {
-    /// Loads the files, and reloads them for as long as the acceptor exists.
-    pub(crate) fn create_acceptor(self) -> Result<TlsAcceptor, TlsError> {
+    /// Loads the files, and reloads them for as long as the result exists.
+    pub(crate) fn create_server_config(self) -> Result<Arc<ServerConfig>, TlsError> {
         let resolver = Arc::new(CurrentCertificate(RwLock::new(self.load_key()?)));
         let weak_resolver = Arc::downgrade(&resolver);
         let mut hangup = signal(SignalKind::hangup()).expect("SIGHUP can be handled");
@@ -66,7 +65,7 @@ impl TlsFiles {
             .with_cert_resolver(resolver);
         config.ignore_client_order = true;
         config.alpn_protocols = vec![b"http/1.1".into(), b"http/1.0".into()];
-        Ok(TlsAcceptor::from(Arc::new(config)))
+        Ok(Arc::new(config))
     }
 
     /// Reads both files and checks that the key belongs to the certificate.

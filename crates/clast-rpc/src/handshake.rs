@@ -10,44 +10,34 @@
 
 use std::{collections::HashSet, io, sync::Arc, time::Duration};
 
+use clast_tls::{TlsStream, create_crypto_provider};
 use parking_lot::Mutex;
 use rustls::{
-    CipherSuite, ClientConfig, RootCertStore, ServerConfig,
+    ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
-    crypto::{CryptoProvider, aws_lc_rs::default_provider},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName},
     server::{NoServerSessionStorage, WebPkiClientVerifier},
     version::TLS13,
 };
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, BufReader},
+    io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::{
     ActiveFormat, Certificate, FormatVersion, RevocationList, Role,
     gateway_verifier::GatewayVerifier,
     link::Link,
-    socket::{EncryptedStream, Socket, configure_socket},
+    socket::{Socket, configure_socket},
 };
 
 /// The DNS name in every node certificate. Addresses change, so certificates name none.
 pub const NODE_SERVER_NAME: &str = "node.clast.invalid";
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
-const TLS_READ_BUFFER_LENGTH: usize = 48 << 10;
 const ACCEPTED: u8 = 1;
 const REVOKED: u8 = 2;
 const OUTDATED: u8 = 3;
-
-/// Returns the default provider, preferring AES-128 to AES-256, whose 14 rounds take longer than 10.
-pub fn create_crypto_provider() -> Arc<CryptoProvider> {
-    let mut provider = default_provider();
-    let suites = &mut provider.cipher_suites;
-    suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
-    Arc::new(provider)
-}
 
 /// Transport settings of one process.
 #[derive(Clone, Copy, Debug, Default)]
@@ -145,8 +135,8 @@ impl TlsEndpoint {
     }
 
     /// Returns the negotiated protocol, unless the program of `peer_name` is too old.
-    fn check_protocol(&self, stream: &EncryptedStream, peer_name: &str) -> io::Result<Protocol> {
-        let name = stream.get_ref().1.alpn_protocol();
+    fn check_protocol(&self, stream: &TlsStream, peer_name: &str) -> io::Result<Protocol> {
+        let name = stream.get_state().alpn_protocol();
         let protocol = Protocol::list_all(true)
             .find(|protocol| Some(&protocol.format_name()[..]) == name)
             .ok_or_else(|| io::Error::other("peer offered no protocol version"))?;
@@ -165,14 +155,11 @@ impl TlsEndpoint {
         Err(io::Error::other(message))
     }
 
-    fn create_link(&self, stream: EncryptedStream, protocol: Protocol) -> io::Result<Link> {
+    fn create_link(&self, stream: TlsStream, protocol: Protocol) -> io::Result<Link> {
         #[cfg(feature = "fault-injection")]
         let peer = get_peer_certificate(&stream)?.identity;
         let socket = if protocol.is_plain {
-            Socket::from_plain(match stream {
-                TlsStream::Client(stream) => stream.into_inner().0.into_inner(),
-                TlsStream::Server(stream) => stream.into_inner().0.into_inner(),
-            })
+            Socket::from_plain(stream.into_socket()?)
         } else {
             Socket::from_encrypted(stream)
         };
@@ -200,11 +187,9 @@ impl TlsEndpoint {
         }
         let allows_plain = config.allows_plain(&stream)?;
         client.alpn_protocols = Protocol::list_names(allows_plain);
-        let stream = buffer_input(stream, allows_plain);
         let server_name = ServerName::try_from(NODE_SERVER_NAME).map_err(io::Error::other)?;
         run_with_timeout(async {
-            let connector = TlsConnector::from(Arc::new(client));
-            let mut stream = TlsStream::from(connector.connect(server_name, stream).await?);
+            let mut stream = TlsStream::connect(Arc::new(client), server_name, stream).await?;
             let certificate = get_peer_certificate(&stream)?;
             self.revocations.check_certificate(&certificate)?;
             let name = &certificate.identity.name;
@@ -234,10 +219,8 @@ impl TlsEndpoint {
         let mut server = self.server.clone();
         let allows_plain = config.allows_plain(&stream)?;
         server.alpn_protocols = Protocol::list_names(allows_plain);
-        let stream = buffer_input(stream, allows_plain);
         run_with_timeout(async {
-            let acceptor = TlsAcceptor::from(Arc::new(server));
-            let mut stream = TlsStream::from(acceptor.accept(stream).await?);
+            let mut stream = TlsStream::accept(Arc::new(server), stream).await?;
             let certificate = get_peer_certificate(&stream)?;
             let verdict = self.revocations.check_certificate(&certificate);
             let protocol = self.check_protocol(&stream, &certificate.identity.name);
@@ -255,18 +238,6 @@ impl TlsEndpoint {
     }
 }
 
-/// rustls reads 4 KiB per call. A connection that may switch to plain TCP gets the minimal buffer.
-fn buffer_input(stream: TcpStream, allows_plain: bool) -> BufReader<TcpStream> {
-    BufReader::with_capacity(
-        if allows_plain {
-            1
-        } else {
-            TLS_READ_BUFFER_LENGTH
-        },
-        stream,
-    )
-}
-
 /// Boxes `handshake`, so that its TLS state does not stay in the connection's task afterwards.
 fn run_with_timeout<T>(
     handshake: impl Future<Output = io::Result<T>>,
@@ -275,10 +246,9 @@ fn run_with_timeout<T>(
     async { tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await? }
 }
 
-fn get_peer_certificate(stream: &EncryptedStream) -> io::Result<Certificate> {
+fn get_peer_certificate(stream: &TlsStream) -> io::Result<Certificate> {
     let certificate = stream
-        .get_ref()
-        .1
+        .get_state()
         .peer_certificates()
         .and_then(<[_]>::first);
     let certificate = certificate.ok_or_else(|| io::Error::other("peer sent no certificate"))?;

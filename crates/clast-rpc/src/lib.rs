@@ -42,7 +42,7 @@ pub use credentials::{
 pub use error::{CallError, TransportError};
 pub use format::{Activation, ActivationError, ActiveFormat, FormatVersion};
 pub use frame::{FrameReader, MAX_MESSAGE_LENGTH, MAX_PAYLOAD_LENGTH};
-pub use handshake::{TransportConfig, create_crypto_provider};
+pub use handshake::TransportConfig;
 pub use method::{Lane, Method};
 pub use payload::Payload;
 pub use server::{Router, serve};

@@ -6,16 +6,16 @@ use std::{
     time::Duration,
 };
 
+use clast_tls::TlsStream;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg, sockopt};
 use smallvec::SmallVec;
 use tokio::{
-    io::{AsyncWriteExt, BufReader, Interest, ReadHalf, WriteHalf},
+    io::{AsyncWriteExt, Interest, ReadHalf, WriteHalf},
     net::{
         TcpStream,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
 };
-use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 
 use crate::{congestion::configure_congestion_control, frame::OutgoingFrame, pacer::Pacer};
@@ -25,9 +25,6 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// The kernel closes a connection whose peer acknowledges or accepts nothing for this long. That
 /// also bounds the retransmission backoff which a healed partition leaves behind.
 pub(crate) const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// Holds a whole fragment, so that it is sent with one system call.
-const TLS_SEND_BUFFER_LENGTH: usize = 144 << 10;
 
 /// `sendmsg` fails above `IOV_MAX`.
 const MAX_IO_SLICE_COUNT: usize = 1024;
@@ -41,8 +38,7 @@ pub(crate) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     configure_congestion_control(stream)
 }
 
-pub(crate) type EncryptedStream = TlsStream<BufReader<TcpStream>>;
-pub(crate) type ByteSource = Either<OwnedReadHalf, ReadHalf<EncryptedStream>>;
+pub(crate) type ByteSource = Either<OwnedReadHalf, ReadHalf<TlsStream>>;
 #[cfg(feature = "fault-injection")]
 pub(crate) type SocketReader = crate::faults::FaultyReader;
 #[cfg(not(feature = "fault-injection"))]
@@ -62,12 +58,7 @@ impl Socket {
         }
     }
 
-    pub fn from_encrypted(mut stream: EncryptedStream) -> Self {
-        let limit = Some(TLS_SEND_BUFFER_LENGTH);
-        match &mut stream {
-            TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(limit),
-            TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(limit),
-        }
+    pub fn from_encrypted(stream: TlsStream) -> Self {
         let (reader, writer) = tokio::io::split(stream);
         Self {
             reader: SocketReader::new(Either::Right(reader)),
@@ -78,7 +69,7 @@ impl Socket {
 
 pub(crate) enum SocketWriter {
     Plain(OwnedWriteHalf),
-    Encrypted(WriteHalf<EncryptedStream>, Option<Arc<Pacer>>),
+    Encrypted(WriteHalf<TlsStream>, Option<Arc<Pacer>>),
 }
 
 impl SocketWriter {
@@ -115,7 +106,7 @@ impl SocketWriter {
 }
 
 async fn write_encrypted(
-    writer: &mut WriteHalf<EncryptedStream>,
+    writer: &mut WriteHalf<TlsStream>,
     pacer: Option<&Pacer>,
     mut remaining: &mut [IoSlice<'_>],
 ) -> io::Result<()> {
