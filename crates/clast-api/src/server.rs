@@ -214,7 +214,8 @@ impl Connection {
             let Some(config) = self.server.tls.clone() else {
                 return self.serve_requests(stream, peer).await;
             };
-            let stream = timeout(TLS_HANDSHAKE_TIMEOUT, TlsStream::accept(config, stream)).await??;
+            let stream =
+                timeout(TLS_HANDSHAKE_TIMEOUT, TlsStream::accept(config, stream)).await??;
             self.serve_requests(stream, peer).await
         });
         match &self.service_permit {

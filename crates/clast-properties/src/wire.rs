@@ -98,7 +98,7 @@ fn read_frames(input: &[u8], boundary: usize) -> Vec<Vec<u8>> {
                 frame.kind as u8,
                 frame.method_id,
                 frame.call_id,
-                [&frame.message, &frame.payload],
+                [&frame.message, frame.payload.get_bytes()],
             )
         })
         .collect()

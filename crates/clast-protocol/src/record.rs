@@ -282,11 +282,6 @@ impl Record {
         &self.bytes[self.get_payload_field()]
     }
 
-    /// Returns the payload without copying it.
-    pub fn share_payload(&self) -> Bytes {
-        self.bytes.slice(self.get_payload_field())
-    }
-
     /// Detects accidental corruption anywhere in the record.
     pub fn verify_crc(&self) -> Result<(), RecordError> {
         let is_valid = self.bytes[CRC_FIELD] == compute_crc(&[&self.bytes[CRC_FIELD.end..]]);

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     Identity,
     frame::{FrameReader, IncomingFrame},
+    hashing::HashRequests,
     receive_clock::ReceiveClock,
     socket::{ByteSource, DEAD_PEER_TIMEOUT},
 };
@@ -52,12 +53,14 @@ pub(crate) struct FaultyReader {
     held: VecDeque<(Instant, io::Result<IncomingFrame>)>,
     held_bytes: usize,
     pub receive_clock: ReceiveClock,
+    pub hash_requests: HashRequests,
 }
 
 impl FaultyReader {
     pub fn new(source: ByteSource) -> Self {
         let reader = FrameReader::new(source);
         let receive_clock = reader.receive_clock.clone();
+        let hash_requests = reader.hash_requests.clone();
         let frames = stream::unfold(reader, |mut reader| async {
             Some((reader.read_frame().await, reader))
         });
@@ -67,6 +70,7 @@ impl FaultyReader {
             held: VecDeque::new(),
             held_bytes: 0,
             receive_clock,
+            hash_requests,
         }
     }
 

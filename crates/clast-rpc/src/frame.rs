@@ -10,13 +10,17 @@
 //!
 //! The message and then the payload follow the header.
 
-use std::io;
+use std::{io, ops::Range};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use clast_buffer::Buffer;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::{payload::Payload, receive_clock::ReceiveClock};
+use crate::{
+    hashing::{HashRequests, HashedPayload, hash_received_ranges},
+    payload::Payload,
+    receive_clock::ReceiveClock,
+};
 
 /// The largest encoded request or response.
 pub const MAX_MESSAGE_LENGTH: usize = 64 << 20;
@@ -28,6 +32,8 @@ const HEADER_LENGTH: usize = 19;
 const READ_AHEAD_LENGTH: usize = 1024;
 /// A payload of at least this length is received into a pooled, page-aligned buffer.
 const MIN_POOLED_LENGTH: usize = READ_AHEAD_LENGTH;
+/// The bytes of one read stay in the L2 cache until they are hashed.
+const MAX_READ_LENGTH: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FrameKind {
@@ -72,18 +78,20 @@ pub struct IncomingFrame {
     pub method_id: u16,
     pub call_id: u64,
     pub message: Bytes,
-    pub payload: Bytes,
+    pub payload: HashedPayload,
 }
 
 impl IncomingFrame {
     pub fn wire_length(&self) -> usize {
-        HEADER_LENGTH + self.message.len() + self.payload.len()
+        HEADER_LENGTH + self.message.len() + self.payload.bytes.len()
     }
 }
 
 pub(crate) struct OutgoingFrame {
     pub kind: FrameKind,
     pub call_id: u64,
+    /// The ranges of the response's payload that are hashed on arrival.
+    pub hashed_ranges: Vec<Range<usize>>,
     header: [u8; HEADER_LENGTH],
     message: Vec<u8>,
     payload: Payload,
@@ -107,6 +115,7 @@ impl OutgoingFrame {
         Self {
             kind,
             call_id,
+            hashed_ranges: Vec::new(),
             header,
             message,
             payload,
@@ -153,6 +162,7 @@ pub struct FrameReader<R> {
     buffered: BytesMut,
     /// Records each part of a long frame.
     pub(crate) receive_clock: ReceiveClock,
+    pub(crate) hash_requests: HashRequests,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
@@ -161,6 +171,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             source,
             buffered: BytesMut::new(),
             receive_clock: ReceiveClock::default(),
+            hash_requests: HashRequests::default(),
         }
     }
 
@@ -173,8 +184,9 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         let message_length = self.buffered.get_u32() as usize;
         let payload_length = self.buffered.get_u32() as usize;
         check_lengths(message_length, payload_length)?;
-        let message = self.read_bytes(message_length).await?;
-        let payload = self.read_bytes(payload_length).await?;
+        let message = self.read_bytes(message_length, &[]).await?.bytes;
+        let hashed_ranges = self.hash_requests.take_ranges(call_id);
+        let payload = self.read_bytes(payload_length, &hashed_ranges).await?;
         Ok(IncomingFrame {
             kind,
             method_id,
@@ -194,29 +206,38 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         Ok(())
     }
 
-    async fn read_bytes(&mut self, length: usize) -> io::Result<Bytes> {
+    async fn read_bytes(
+        &mut self,
+        length: usize,
+        hashed_ranges: &[Range<usize>],
+    ) -> io::Result<HashedPayload> {
         if length == 0 {
-            return Ok(Bytes::new());
+            return Ok(HashedPayload::default());
         }
         if length < MIN_POOLED_LENGTH {
             self.fill_buffer(length).await?;
-            return Ok(self.buffered.split_to(length).freeze());
+            return Ok(self.buffered.split_to(length).freeze().into());
         }
         // Reading past the end either fetches the next header or ends in a short read, which
         // tells Tokio that the socket is drained. Both save a system call.
         let mut buffer = Buffer::acquire(length + READ_AHEAD_LENGTH);
         let mut filled_length = self.buffered.len();
         self.buffered.copy_to_slice(&mut buffer[..filled_length]);
+        let mut hashes = Vec::with_capacity(hashed_ranges.len());
         while filled_length < length {
-            let read_length = self.source.read(&mut buffer[filled_length..]).await?;
+            let end = buffer.len().min(filled_length + MAX_READ_LENGTH);
+            let read_length = self.source.read(&mut buffer[filled_length..end]).await?;
             check_not_closed(read_length)?;
             filled_length += read_length;
             self.receive_clock.record_receipt();
+            let received = &buffer[..filled_length.min(length)];
+            hash_received_ranges(received, hashed_ranges, &mut hashes);
         }
         self.buffered
             .extend_from_slice(&buffer[length..filled_length]);
         buffer.truncate(length);
-        Ok(buffer.into_bytes())
+        let bytes = buffer.into_bytes();
+        Ok(HashedPayload { bytes, hashes })
     }
 }
 
@@ -255,9 +276,9 @@ mod tests {
                 prop_assert_eq!((frame.kind, frame.call_id), (FrameKind::Response, 7));
                 prop_assert_eq!(frame.message, message);
                 if payload.len() >= MIN_POOLED_LENGTH {
-                    prop_assert_eq!(frame.payload.as_ptr().addr() % 4096, 0);
+                    prop_assert_eq!(frame.payload.bytes.as_ptr().addr() % 4096, 0);
                 }
-                prop_assert_eq!(frame.payload, payload);
+                prop_assert_eq!(frame.payload.bytes, payload);
             }
             let error = block_on(reader.read_frame()).unwrap_err();
             prop_assert_eq!(error.kind(), io::ErrorKind::UnexpectedEof);
@@ -269,6 +290,28 @@ mod tests {
         ) {
             if let Ok(frame) = block_on(FrameReader::new(&wire[..]).read_frame()) {
                 prop_assert!(frame.wire_length() <= wire.len());
+            }
+        }
+    }
+
+    #[test]
+    fn only_complete_ranges_of_the_matching_call_are_hashed_on_arrival() {
+        let payload = Vec::from_iter((0..700_000).map(|index| (index % 251) as u8));
+        let encode_frame = |call_id| {
+            let body = payload.clone().into();
+            let frame = OutgoingFrame::new(FrameKind::Response, 0, call_id, vec![1], body);
+            [&frame.header[..], &frame.message, &payload].concat()
+        };
+        let wire = [encode_frame(6), encode_frame(7), encode_frame(7)].concat();
+        let mut reader = FrameReader::new(&wire[..]);
+        let ranges = [5..100, 100..600_000, 600_000..700_000, 699_000..700_001];
+        reader.hash_requests.insert_ranges(7, ranges.to_vec());
+        for expected_count in [0, 3, 0] {
+            let received = block_on(reader.read_frame()).unwrap().payload;
+            assert_eq!(received.hashes.len(), expected_count);
+            for range in ranges[..3].iter().cloned().chain([5..99, 6..100]) {
+                let expected = clast_codec::hash_symbol(&payload[range.clone()]);
+                assert_eq!(received.hash_range(range), expected);
             }
         }
     }

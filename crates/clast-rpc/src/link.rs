@@ -8,6 +8,7 @@ use clast_common::task::spawn_blocking;
 use crate::{
     Activation, ActiveFormat, FormatVersion,
     frame::{FrameKind, IncomingFrame, OutgoingFrame},
+    hashing::HashRequests,
     receive_clock::ReceiveClock,
     socket::{Socket, SocketReader, SocketWriter},
 };
@@ -69,6 +70,10 @@ pub(crate) struct LinkReader {
 impl LinkReader {
     pub fn get_receive_clock(&self) -> &ReceiveClock {
         &self.socket.receive_clock
+    }
+
+    pub fn get_hash_requests(&self) -> &HashRequests {
+        &self.socket.hash_requests
     }
 
     /// Reads the next frame of a call. Not cancel-safe.

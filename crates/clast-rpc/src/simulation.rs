@@ -61,7 +61,7 @@ impl Message {
             method_id,
             call_id: 0,
             message: self.body,
-            payload: self.payload,
+            payload: self.payload.into(),
         };
         (frame, Arc::new(self.sender.identity().clone()))
     }

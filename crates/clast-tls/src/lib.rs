@@ -168,7 +168,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
                 self.plaintext.bytes.extend_from_slice(rest);
             },
             control_records: &mut self.unsent.bytes,
-            encryption: encryption.map(|(message, output)| (message, output)),
+            encryption,
         };
         match self.session.process_records(input, outputs) {
             Ok(progress) => {

@@ -52,7 +52,8 @@ async fn open_pair(
 /// Sends a pattern and closes the sending side, while it expects the same pattern and a clean end.
 async fn exchange_pattern(stream: impl AsyncRead + AsyncWrite, read_length: usize) {
     let lengths = SLICE_LENGTHS.into_iter().chain([1500; 400]);
-    let pattern = Vec::from_iter((0..lengths.clone().sum()).map(|index: usize| (index % 251) as u8));
+    let pattern =
+        Vec::from_iter((0..lengths.clone().sum()).map(|index: usize| (index % 251) as u8));
     let (mut reader, mut writer) = split(stream);
     let write_pattern = async {
         let mut rest = &pattern[..];

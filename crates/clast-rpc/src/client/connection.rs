@@ -20,6 +20,7 @@ use super::{
 use crate::{
     CallError, Certificate, Identity, Lane, Role, TransportError,
     frame::{FrameKind, OutgoingFrame},
+    hashing::HashRequests,
     link::{Link, LinkReader, LinkWriter},
     receive_clock::ReceiveClock,
     send_queue::{SendQueue, SendQueueReceiver},
@@ -120,9 +121,10 @@ impl Connection {
         let invalidation = AbortOnDropHandle::new(tokio::spawn(async move {
             bundle.revocations().wait_until_invalid(&certificate).await
         }));
+        let hash_requests = link.reader.get_hash_requests().clone();
         let error = tokio::select! {
             Ok(error) = invalidation => error,
-            Err(error) = self.write_requests(endpoint, link.writer, queue) => error,
+            Err(error) = self.write_requests(endpoint, link.writer, queue, hash_requests) => error,
             Err(error) = self.read_responses(endpoint, link.reader) => error,
         };
         TransportError::ConnectionLost(format!("{peer}: {error}"))
@@ -151,10 +153,19 @@ impl Connection {
         endpoint: &Endpoint,
         mut writer: LinkWriter,
         mut queue: SendQueueReceiver,
+        hash_requests: HashRequests,
     ) -> io::Result<()> {
         while let Some((mut frames, _permits)) = queue.receive_batch().await {
-            frames.retain(|frame| {
-                frame.kind == FrameKind::Cancel || self.calls.lock().mark_sent(frame.call_id)
+            frames.retain_mut(|frame| {
+                if frame.kind == FrameKind::Cancel {
+                    hash_requests.take_ranges(frame.call_id);
+                } else if self.calls.lock().mark_sent(frame.call_id) {
+                    let ranges = std::mem::take(&mut frame.hashed_ranges);
+                    hash_requests.insert_ranges(frame.call_id, ranges);
+                } else {
+                    return false;
+                }
+                true
             });
             let byte_count: usize = frames.iter().map(OutgoingFrame::wire_length).sum();
             endpoint

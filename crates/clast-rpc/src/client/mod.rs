@@ -6,6 +6,7 @@ mod connection;
 use std::{
     fmt,
     net::SocketAddr,
+    ops::Range,
     sync::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering},
@@ -24,8 +25,8 @@ use self::connection::Connection;
 #[cfg(feature = "fault-injection")]
 use crate::simulation;
 use crate::{
-    Bundle, CallError, FormatVersion, Identity, Lane, Method, Payload, Role, TransportConfig,
-    TransportError,
+    Bundle, CallError, FormatVersion, HashedPayload, Identity, Lane, Method, Payload, Role,
+    TransportConfig, TransportError,
     encoding::{DecodeError, decode, encode},
     frame::{FrameKind, IncomingFrame, OutgoingFrame},
     pacer::Pacer,
@@ -164,10 +165,9 @@ impl Client {
         payload: Payload,
         timeout: Duration,
     ) -> Result<(M::Response, Bytes), CallError<M::Error>> {
-        let (response, payload, _) = self
-            .call_and_identify(peer, request, payload, timeout)
-            .await?;
-        Ok((response, payload))
+        let call = self.make_call(peer, request, payload, Vec::new(), timeout);
+        let (response, payload, _) = call.await?;
+        Ok((response, payload.bytes))
     }
 
     /// Does what [`Self::call`] does, and also returns the certified identity of the responder.
@@ -178,6 +178,33 @@ impl Client {
         payload: Payload,
         timeout: Duration,
     ) -> Result<(M::Response, Bytes, Arc<Identity>), CallError<M::Error>> {
+        let call = self.make_call(peer, request, payload, Vec::new(), timeout);
+        let (response, payload, server) = call.await?;
+        Ok((response, payload.bytes, server))
+    }
+
+    /// Does what [`Self::call`] does without a payload, and hashes the ascending `hashed_ranges` of the
+    /// response's payload while it arrives.
+    pub async fn call_and_hash<M: Method>(
+        &self,
+        peer: &Peer,
+        request: &M,
+        hashed_ranges: Vec<Range<usize>>,
+        timeout: Duration,
+    ) -> Result<(M::Response, HashedPayload), CallError<M::Error>> {
+        let call = self.make_call(peer, request, Payload::empty(), hashed_ranges, timeout);
+        let (response, payload, _) = call.await?;
+        Ok((response, payload))
+    }
+
+    async fn make_call<M: Method>(
+        &self,
+        peer: &Peer,
+        request: &M,
+        payload: Payload,
+        hashed_ranges: Vec<Range<usize>>,
+        timeout: Duration,
+    ) -> Result<(M::Response, HashedPayload, Arc<Identity>), CallError<M::Error>> {
         #[cfg(feature = "fault-injection")]
         if let Some(&network) = simulation::NETWORK.get() {
             let frame = OutgoingFrame::new(FrameKind::Request, M::ID, 0, encode(request), payload);
@@ -193,7 +220,7 @@ impl Client {
             return Ok((response, payload, server));
         }
         let connection = self.get_connection(peer, M::LANE);
-        send_request(&connection, request, payload, timeout).await
+        send_request(&connection, request, payload, hashed_ranges, timeout).await
     }
 
     /// Returns a monitor of the connection that carries the next call to `peer` on `lane`.
@@ -237,7 +264,7 @@ impl Client {
         let entry = self.spawn_connection(key.clone());
         let connection = &entry.connection;
         (connection.has_started_warm_up).store(true, Ordering::Relaxed);
-        let result = send_request(connection, &WarmUp, Payload::empty(), timeout).await;
+        let result = send_request(connection, &WarmUp, Payload::empty(), Vec::new(), timeout).await;
         let mut pool = self.pool.write();
         let is_usable = result.is_ok() && !connection.has_failed.load(Ordering::Relaxed);
         if is_usable && let Some(previous) = pool.insert(key, entry) {
@@ -333,16 +360,18 @@ async fn send_request<M: Method>(
     connection: &Connection,
     request: &M,
     payload: Payload,
+    hashed_ranges: Vec<Range<usize>>,
     timeout: Duration,
-) -> Result<(M::Response, Bytes, Arc<Identity>), CallError<M::Error>> {
+) -> Result<(M::Response, HashedPayload, Arc<Identity>), CallError<M::Error>> {
     let mut call = connection.register_call().map_err(CallError::NotSent)?;
-    let frame = OutgoingFrame::new(
+    let mut frame = OutgoingFrame::new(
         FrameKind::Request,
         M::ID,
         call.id(),
         encode(request),
         payload,
     );
+    frame.hashed_ranges = hashed_ranges;
     let result = tokio::time::timeout(timeout, call.exchange_frames(frame)).await;
     match result.unwrap_or(Err(TransportError::Timeout)) {
         Ok(frame) => {
@@ -359,7 +388,7 @@ async fn send_request<M: Method>(
 
 fn decode_response<M: Method>(
     frame: IncomingFrame,
-) -> Result<(M::Response, Bytes), CallError<M::Error>> {
+) -> Result<(M::Response, HashedPayload), CallError<M::Error>> {
     let to_protocol_error = |reason| CallError::OutcomeUnknown(TransportError::Protocol(reason));
     let from_decode_error = |error: DecodeError| to_protocol_error(error.to_string());
     let get_reason = || String::from_utf8_lossy(&frame.message).into_owned();

@@ -122,7 +122,7 @@ where
         }
     };
     drop(frame.message);
-    match handler(caller, request, frame.payload).await {
+    match handler(caller, request, frame.payload.bytes).await {
         Ok((response, payload)) => OutgoingFrame::new(
             FrameKind::Response,
             0,

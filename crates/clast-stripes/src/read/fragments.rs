@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use clast_codec::{DecodePlan, Hash, Matrix, hash_chunk, hash_symbol};
-use clast_protocol::record::Record;
+use clast_protocol::record::{Record, get_header_length};
+use clast_rpc::HashedPayload;
 
 use super::window::{
     IndexSet, Symbol, SymbolMap, Window, collect_indices, copy_symbol, iter_indices,
@@ -44,9 +45,8 @@ struct ChunkFragments {
     missing_symbols: IndexSet,
     /// Empty until a header has matched the chunk hash.
     symbol_hashes: Arc<[Hash]>,
-    received_slots: IndexSet,
-    /// One entry for each slot.
-    records: Vec<Option<Record>>,
+    /// Each with its slot, in ascending order.
+    records: Vec<(usize, Record)>,
     /// Weighted sums of records, each with the index of its request.
     sums: Vec<(usize, Record)>,
 }
@@ -61,8 +61,8 @@ enum InputOrigin {
 impl ChunkFragments {
     /// Iterates over the stored records, and then over the sums.
     fn iter_inputs(&self) -> impl Iterator<Item = (InputOrigin, &Record)> {
-        let records = iter_indices(self.received_slots)
-            .filter_map(|slot| Some((InputOrigin::Slot(slot), self.records[slot].as_ref()?)));
+        let records =
+            (self.records.iter()).map(|(slot, record)| (InputOrigin::Slot(*slot), record));
         let sums = self.sums.iter();
         records.chain(sums.map(|(index, record)| (InputOrigin::SumRequest(*index), record)))
     }
@@ -81,8 +81,7 @@ impl<'a> FragmentSet<'a> {
         let chunks = window.reads.iter().map(|read| ChunkFragments {
             missing_symbols: read.symbols,
             symbol_hashes: Arc::default(),
-            received_slots: 0,
-            records: vec![None; matrix.row_count()],
+            records: Vec::new(),
             sums: Vec::new(),
         });
         Self {
@@ -110,42 +109,50 @@ impl<'a> FragmentSet<'a> {
     }
 
     /// Inserts the records of `chunks` from `slot`, and returns the chunks whose record is invalid.
-    pub fn insert_run(&mut self, slot: usize, chunks: Range<usize>, bytes: &Bytes) -> IndexSet {
-        let start_offset = self.window.get_record_range(chunks.clone()).start;
+    pub fn insert_run(
+        &mut self,
+        slot: usize,
+        chunks: Range<usize>,
+        run: &HashedPayload,
+    ) -> IndexSet {
         let needed_chunks =
             (self.matrix.unit_symbol(slot)).map_or(0, |symbol| self.find_chunks_without(symbol));
         let is_needed_whole = collect_indices(chunks.clone()) & !needed_chunks == 0;
+        let first_chunk = chunks.start;
         collect_indices(chunks.filter(|&chunk| {
-            let position = self.window.reads[chunk].chunk.address.offset - start_offset;
-            let bytes = bytes.slice(position as usize..);
-            self.insert_record(slot, chunk, &bytes, is_needed_whole)
-                .is_err()
+            let range = self.window.locate_fragment(first_chunk, chunk);
+            (self.insert_record(slot, chunk, run, range, is_needed_whole)).is_err()
         }))
     }
 
+    /// Inserts the record whose fragment is `range` of `run`.
     fn insert_record(
         &mut self,
         slot: usize,
         chunk: usize,
-        bytes: &Bytes,
+        run: &HashedPayload,
+        range: Range<usize>,
         may_share_buffer: bool,
     ) -> Result<(), VerificationError> {
-        let record = self.parse_record(chunk, bytes)?;
+        let record_start = range.start - get_header_length(&self.window.profile);
+        let record = self.parse_record(chunk, &run.get_bytes().slice(record_start..))?;
         if record.coefficients() != self.matrix.row(slot) {
             return Err(VerificationError);
         }
         if let Some(index) = self.matrix.unit_symbol(slot)
             && self.chunks[chunk].missing_symbols & 1 << index != 0
         {
-            let symbol = if may_share_buffer {
-                record.share_payload()
-            } else {
-                copy_symbol(record.payload())
-            };
-            self.insert_symbol(chunk, index, symbol)?;
+            let mut symbol = run.get_bytes().slice(range.clone());
+            if !may_share_buffer {
+                symbol = copy_symbol(&symbol);
+            }
+            self.insert_symbol(chunk, index, symbol, run.hash_range(range))?;
         }
-        self.chunks[chunk].records[slot] = Some(record);
-        self.chunks[chunk].received_slots |= 1 << slot;
+        let records = &mut self.chunks[chunk].records;
+        match records.binary_search_by_key(&slot, |(slot, _)| *slot) {
+            Ok(index) => records[index].1 = record,
+            Err(index) => records.insert(index, (slot, record)),
+        }
         Ok(())
     }
 
@@ -193,19 +200,20 @@ impl<'a> FragmentSet<'a> {
         Ok(record)
     }
 
-    /// Verifies and keeps `symbol`. A record of `chunk` must have been parsed.
+    /// Keeps `symbol` if its `hash` is right. A record of `chunk` must have been parsed.
     fn insert_symbol(
         &mut self,
         chunk: usize,
         index: usize,
         symbol: Bytes,
+        hash: Hash,
     ) -> Result<(), VerificationError> {
         let fragments = &mut self.chunks[chunk];
         #[cfg(feature = "fault-injection")]
         if clast_faults::is_fault_set("bug_skip_read_verification") {
-            Arc::make_mut(&mut fragments.symbol_hashes)[index] = hash_symbol(&symbol);
+            Arc::make_mut(&mut fragments.symbol_hashes)[index] = hash;
         }
-        if hash_symbol(&symbol) != fragments.symbol_hashes[index] {
+        if hash != fragments.symbol_hashes[index] {
             return Err(VerificationError);
         }
         fragments.missing_symbols &= !(1 << index);
@@ -229,7 +237,7 @@ impl<'a> FragmentSet<'a> {
         let (mut plan_key, mut plan) = ((Vec::new(), 0), None);
         for chunk in 0..self.chunks.len() {
             let fragments = &self.chunks[chunk];
-            let record_count = fragments.received_slots.count_ones() as usize;
+            let record_count = fragments.records.len();
             if fragments.missing_symbols == 0
                 || (record_count < min_record_count && fragments.sums.is_empty())
             {
@@ -262,7 +270,10 @@ impl<'a> FragmentSet<'a> {
         let payloads = Vec::from_iter(inputs.iter().map(|(_, record)| record.payload()));
         let mut decoded = plan.symbols().iter().zip(plan.decode(&payloads));
         self.decoded_count += plan.symbols().len() as u64;
-        if decoded.all(|(&index, symbol)| self.insert_symbol(chunk, index, symbol).is_ok()) {
+        if decoded.all(|(&index, symbol)| {
+            let hash = hash_symbol(&symbol);
+            self.insert_symbol(chunk, index, symbol, hash).is_ok()
+        }) {
             return Ok(());
         }
         let [mut corrupt_slots, mut corrupt_requests, mut other_requests] =
@@ -280,7 +291,7 @@ impl<'a> FragmentSet<'a> {
             corrupt_requests = other_requests;
         }
         corrupt_requests.dedup();
-        self.chunks[chunk].received_slots &= !collect_indices(corrupt_slots.iter().copied());
+        (self.chunks[chunk].records).retain(|(slot, _)| !corrupt_slots.contains(slot));
         Err(DecodeMismatch {
             chunk,
             corrupt_slots,

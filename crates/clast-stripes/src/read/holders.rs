@@ -9,6 +9,7 @@ use clast_planner::SiteId;
 use clast_planner::read::SlotStatus;
 use clast_planner::recoded_read::SiteSums;
 use clast_protocol::record::Record;
+use clast_rpc::HashedPayload;
 use clast_runtime::peers::Forecast;
 use tokio::time::Instant;
 
@@ -24,7 +25,7 @@ pub(super) enum RequestError {
     Overloaded,
 }
 
-pub(super) type RequestResult = Result<Bytes, RequestError>;
+pub(super) type RequestResult = Result<HashedPayload, RequestError>;
 
 /// The holders of one window. `chunks` and `chunk` are indices in that window.
 pub(super) trait Holders: Combiners + Sync {

@@ -120,10 +120,11 @@ impl Combiners for RecordSource<'_> {
         let Some(open_requests) = request.sums.slots.iter().map(open_request).collect() else {
             return SumResponse::Failed;
         };
-        let call = self.call_holder(&peer, &combine);
+        let call = self.call_holder(&peer, &combine, Vec::new());
         let start_time = Instant::now();
         match call.await {
-            Ok((results, bytes)) => {
+            Ok((results, payload)) => {
+                let bytes = payload.get_bytes().clone();
                 tracing::trace!(node = combiner.name, length = bytes.len(),
                     latency = ?start_time.elapsed(), ?results, "received sums");
                 let slowest_report = (results.iter().flatten().copied())

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use clast_metadata::{ChunkRef, ClusterView};
 use clast_planner::ChunkAddress;
+use futures::FutureExt;
 use futures::future::{Either, select, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -115,7 +116,7 @@ impl Fetcher {
         origin: ReadOrigin,
         deadline: Instant,
     ) -> Result<SymbolMap, AttemptError> {
-        let fetch_replacement = || Box::pin(self.fetch_from_replacement(window.reads[0], origin));
+        let fetch_replacement = || self.fetch_from_replacement(window.reads[0], origin).boxed();
         let mut original = pin!(self.fetch_from_holders(window, origin, deadline));
         let result = tokio::select! {
             biased;

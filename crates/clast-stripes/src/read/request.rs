@@ -2,12 +2,13 @@
 
 use std::{ops::Range, time::Duration};
 
-use bytes::Bytes;
 use clast_codec::{Layout, Matrix};
 use clast_planner::{Node, NodeId, SlotFileId, SlotIndex, Topology, Volume, read::SlotStatus};
 use clast_protocol::record::Record;
 use clast_protocol::{IoClass, IoReport, Read, SlotError};
-use clast_rpc::{CallError, Client, ConnectionMonitor, Method, Payload, Peer, TransportError};
+use clast_rpc::{
+    CallError, Client, ConnectionMonitor, HashedPayload, Method, Payload, Peer, TransportError,
+};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use clast_runtime::damage::{DamageReport, DamageReporter};
 use clast_runtime::peers::{DiskLoad, Forecast, OpenRequest, PeerHealth, PendingRead};
@@ -59,14 +60,15 @@ impl RecordSource<'_> {
         &self,
         peer: &Peer,
         request: &M,
-    ) -> Result<(M::Response, Bytes), CallError<M::Error>> {
+        hashed_ranges: Vec<Range<usize>>,
+    ) -> Result<(M::Response, HashedPayload), CallError<M::Error>> {
         let rpc = &self.cluster.rpc;
         let index = {
             let mut connections = self.awaited_connections.lock();
             connections.push(rpc.monitor_connection(peer, M::LANE));
             connections.len() - 1
         };
-        let result = (rpc.call(peer, request, Payload::empty(), MAX_TRANSFER_DURATION)).await;
+        let result = (rpc.call_and_hash(peer, request, hashed_ranges, MAX_TRANSFER_DURATION)).await;
         self.awaited_connections.lock()[index] = ConnectionMonitor::default();
         result
     }
@@ -264,11 +266,14 @@ impl Holders for RecordSource<'_> {
     async fn read_run(&self, slot: usize, chunks: Range<usize>) -> RequestResult {
         let peer_health = self.peer_health;
         let holder = self.get_holder(slot).ok_or(RequestError::Unavailable)?;
+        let symbol = self.volume.matrix.unit_symbol(slot);
+        let hashed_ranges = symbol.map(|symbol| self.window.locate_symbols(chunks.clone(), symbol));
         let (peer, request) = (get_peer(holder), self.build_request(slot, chunks));
         let open_request = peer_health.open_request(holder, request.slot_file.generation);
         let start_time = Instant::now();
-        match self.call_holder(&peer, &request).await {
-            Ok((report, bytes)) if bytes.len() as u64 == request.length => {
+        let call = self.call_holder(&peer, &request, hashed_ranges.unwrap_or_default());
+        match call.await {
+            Ok((report, payload)) if payload.get_bytes().len() as u64 == request.length => {
                 tracing::trace!(node = holder.name, length = request.length,
                     latency = ?start_time.elapsed(), ?report, "received a run");
                 self.time_response(slot, false, start_time, report);
@@ -281,7 +286,7 @@ impl Holders for RecordSource<'_> {
                     self.report_stuck_disk(slot, holder);
                 }
                 self.count_response(holder, request.length);
-                Ok(bytes)
+                Ok(payload)
             }
             Ok(_)
             | Err(CallError::Remote(SlotError::OutOfRange { .. } | SlotError::Unreadable))

@@ -3,11 +3,11 @@
 //! Outside a gateway's memory, each symbol follows the symbol hashes of its chunk. Such a *cache record*
 //! can be verified with the chunk hash alone (I6).
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, ops::Range, sync::Arc};
 
-use bytes::Bytes;
-use clast_codec::{Hash, Profile, hash_chunk, hash_symbol};
+use clast_codec::{Hash, Profile, hash_chunk};
 use clast_planner::VolumeId;
+use clast_rpc::HashedPayload;
 use serde::{Deserialize, Serialize};
 
 use super::window::{ChunkRead, IndexSet, Symbol, SymbolMap, collect_indices, iter_indices};
@@ -98,19 +98,27 @@ impl RunRead {
         get_header_length(profile) + profile.symbol_length(self.chunk_length)
     }
 
-    /// Returns the symbol in the cache `record`, if it belongs to this run and to `chunk_hash`.
+    /// Returns the range of each symbol in the concatenated cache records of this run.
+    pub fn locate_symbols(&self, profile: Profile) -> Vec<Range<usize>> {
+        let length = self.get_record_length(profile);
+        let starts = (0..self.chunks.len()).map(|index| index * length);
+        Vec::from_iter(starts.map(|start| start + get_header_length(profile)..start + length))
+    }
+
+    /// Returns the symbol at `range` of `records`, if it belongs to this run and to `chunk_hash`.
     pub fn verify_record(
         &self,
         profile: Profile,
         chunk_hash: Hash,
-        mut record: Bytes,
+        records: &HashedPayload,
+        range: Range<usize>,
     ) -> Option<Symbol> {
-        let header = record.split_to(get_header_length(profile));
+        let header = &records.get_bytes()[range.start - get_header_length(profile)..range.start];
         let hashes = Arc::<[Hash]>::from_iter(header.as_chunks().0.iter().copied().map(Hash));
         let is_valid = hash_chunk(self.chunk_length, &hashes) == chunk_hash
-            && hashes.get(self.symbol_index) == Some(&hash_symbol(&record));
-        is_valid.then_some(Symbol {
-            bytes: record,
+            && hashes.get(self.symbol_index) == Some(&records.hash_range(range.clone()));
+        is_valid.then(|| Symbol {
+            bytes: records.get_bytes().slice(range),
             hashes,
         })
     }

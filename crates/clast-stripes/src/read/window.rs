@@ -8,7 +8,7 @@ use clast_codec::{Hash, Profile};
 use clast_metadata::ChunkRef;
 use clast_planner::VolumeId;
 use clast_protocol::MAX_READ_LENGTH;
-use clast_protocol::record::get_record_length;
+use clast_protocol::record::{get_header_length, get_record_length};
 
 /// A set of symbols of a chunk, of slots of a volume or of chunks of a window, with one bit each.
 pub(super) type IndexSet = u64;
@@ -129,6 +129,19 @@ impl<'a> Window<'a> {
         let last_chunk = &self.reads[chunks.end - 1].chunk;
         self.reads[chunks.start].chunk.address.offset
             ..get_record_range(self.profile, last_chunk).end
+    }
+
+    /// Returns the range of the fragment of `chunk` in a run that starts with `first_chunk`.
+    pub fn locate_fragment(self, first_chunk: usize, chunk: usize) -> Range<usize> {
+        let [first, address] = [first_chunk, chunk].map(|index| self.reads[index].chunk.address);
+        let start = (address.offset - first.offset) as usize + get_header_length(&self.profile);
+        start..start + self.profile.symbol_length(address.length as usize)
+    }
+
+    /// Returns the ranges of the needed symbols in the run of `chunks` of the unit row of `symbol`.
+    pub fn locate_symbols(self, chunks: Range<usize>, symbol: usize) -> Vec<Range<usize>> {
+        let needed = (chunks.clone()).filter(|&chunk| self.reads[chunk].symbols & 1 << symbol != 0);
+        Vec::from_iter(needed.map(|chunk| self.locate_fragment(chunks.start, chunk)))
     }
 
     /// Returns the total length of the records of `chunks` in one slot file.

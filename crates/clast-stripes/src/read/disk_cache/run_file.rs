@@ -29,16 +29,15 @@ impl RunRead {
         let (first_index, record_length) = (self.chunks[0].0, self.get_record_length(profile));
         let offset = (first_index * record_length) as u64;
         let bytes = read_zero_padded(file, offset, self.get_span_length(profile))?;
+        let records = bytes.clone().into();
         let (mut symbols, mut corrupt_count) = (SymbolMap::new(), 0);
         for &(index, chunk_hash) in &self.chunks {
             let start = (index - first_index) * record_length;
-            let record = bytes.slice(start..start + record_length);
-            if let Some(symbol) = self.verify_record(profile, chunk_hash, record.clone()) {
+            let header = start..start + get_header_length(profile);
+            let range = header.end..start + record_length;
+            if let Some(symbol) = self.verify_record(profile, chunk_hash, &records, range) {
                 symbols.insert((chunk_hash, self.symbol_index), symbol);
-            } else if record[..get_header_length(profile)]
-                .iter()
-                .any(|&byte| byte != 0)
-            {
+            } else if bytes[header].iter().any(|&byte| byte != 0) {
                 corrupt_count += 1;
             }
         }

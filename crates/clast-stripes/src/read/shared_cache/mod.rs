@@ -214,7 +214,7 @@ impl SharedCache {
         });
         let cache = self.clone();
         router.register(move |_, StoreRun(run), payload| {
-            let result = decode_symbols(cache.profile, &run, payload)
+            let result = decode_symbols(cache.profile, &run, payload.into())
                 .map(|symbols| cache.memory.offer_symbols(&run, symbols, false));
             cache.metrics.invalid_runs.inc_by(result.is_err().into());
             async move { result.map(|()| ((), Payload::empty())) }
@@ -359,9 +359,9 @@ async fn read_run(
     run: RunRead,
     due_time: Instant,
 ) -> SymbolMap {
-    let counter = match owner.read_run(run.clone(), due_time).await {
+    let counter = match owner.read_run(profile, run.clone(), due_time).await {
         None => &metrics.failures,
-        Some(payload) if payload.is_empty() => &metrics.misses,
+        Some(payload) if payload.get_bytes().is_empty() => &metrics.misses,
         Some(payload) => match decode_symbols(profile, &run, payload) {
             Ok(symbols) => {
                 metrics.hit_symbols.inc_by(symbols.len() as u64);

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use clast_rpc::{Client, Payload, Peer};
+use clast_codec::Profile;
+use clast_rpc::{Client, HashedPayload, Payload, Peer};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -189,11 +189,16 @@ impl Owner {
 
     /// Returns the unverified payload for `run`, or `None` if the call fails. It must not be cancelled,
     /// because the response occupies its connection whether or not a read still waits for it.
-    pub async fn read_run(&self, run: RunRead, due_time: Instant) -> Option<Bytes> {
+    pub async fn read_run(
+        &self,
+        profile: Profile,
+        run: RunRead,
+        due_time: Instant,
+    ) -> Option<HashedPayload> {
         let start_time = Instant::now();
         let index = self.state.lock().open_read(due_time, start_time);
-        let (client, request) = (&self.clients[index], ReadRun(run));
-        let result = (client.call(&self.peer, &request, Payload::empty(), CALL_TIMEOUT)).await;
+        let (client, ranges) = (&self.clients[index], run.locate_symbols(profile));
+        let result = (client.call_and_hash(&self.peer, &ReadRun(run), ranges, CALL_TIMEOUT)).await;
         let now = Instant::now();
         if (self.state.lock()).close_read(index, due_time, now - start_time, now) {
             let (client, peer) = (client.clone(), self.peer.clone());

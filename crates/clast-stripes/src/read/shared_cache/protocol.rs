@@ -1,10 +1,9 @@
 //! The calls between the caches of two gateways. Their payloads are cache records.
 
-use bytes::Bytes;
 use clast_codec::Profile;
 use clast_planner::stripe::MAX_DEPTH;
 use clast_protocol::define_method;
-use clast_rpc::Payload;
+use clast_rpc::{HashedPayload, Payload};
 use serde::{Deserialize, Serialize};
 
 use crate::read::run::{RunKey, RunRead, encode_header};
@@ -42,17 +41,16 @@ pub(super) fn encode_symbols(symbols: Vec<Symbol>) -> Payload {
 pub(super) fn decode_symbols(
     profile: Profile,
     run: &RunRead,
-    mut payload: Bytes,
+    payload: HashedPayload,
 ) -> Result<Vec<Symbol>, InvalidRun> {
     let is_valid = run.chunk_length <= profile.chunk_size()
         && run.iter_chunk_indices().all(|index| index < MAX_DEPTH)
-        && payload.len() == run.chunks.len() * run.get_record_length(profile);
+        && payload.get_bytes().len() == run.chunks.len() * run.get_record_length(profile);
     if !is_valid {
         return Err(InvalidRun);
     }
-    let symbols = run.chunks.iter().map(|&(_, hash)| {
-        let record = payload.split_to(run.get_record_length(profile));
-        run.verify_record(profile, hash, record).ok_or(InvalidRun)
-    });
-    symbols.collect()
+    let chunks = run.chunks.iter().zip(run.locate_symbols(profile));
+    let symbols =
+        chunks.map(|(&(_, hash), range)| run.verify_record(profile, hash, &payload, range));
+    symbols.collect::<Option<_>>().ok_or(InvalidRun)
 }

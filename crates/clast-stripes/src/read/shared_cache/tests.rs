@@ -172,8 +172,9 @@ fn payload_is_refused_if_any_byte_or_its_description_is_wrong() {
     let records = (expected.iter())
         .map(|symbol| [&crate::read::run::encode_header(symbol), &symbol.bytes[..]].concat());
     let payload = Vec::from_iter(records).concat();
-    let decode =
-        |run: &RunRead, bytes: &[u8]| decode_symbols(PROFILE, run, Bytes::copy_from_slice(bytes));
+    let decode = |run: &RunRead, bytes: &[u8]| {
+        decode_symbols(PROFILE, run, Bytes::copy_from_slice(bytes).into())
+    };
     assert_eq!(decode(&run, &payload), Ok(expected));
     for offset in (0..payload.len()).step_by(29) {
         let mut damaged = payload.clone();

@@ -45,7 +45,7 @@ impl Combiners for MockHolders<'_> {
             match result {
                 Ok(Ok(run)) => runs.push((
                     column,
-                    Vec::from_iter(parse_records(&profile, run).flatten()),
+                    Vec::from_iter(parse_records(&profile, run.get_bytes().clone()).flatten()),
                 )),
                 _ => omitted_slots |= 1 << sums.slots[column],
             }

@@ -248,7 +248,7 @@ impl Holders for MockHolders<'_> {
             }
             _ => {}
         }
-        Ok(Bytes::from(bytes))
+        Ok(Bytes::from(bytes).into())
     }
 
     fn has_valid_tag(&self, record: &Record, row: &[u8]) -> bool {
