@@ -21,7 +21,8 @@ def print_summary(results: list[Result]) -> None:
         throughputs.setdefault(key, []).append(result["mb_per_second"])
     for (system, name), values in throughputs.items():
         line = f"{system} {name:17} {min(values):7.0f} to {max(values):7.0f} MB/s"
-        peer_values = throughputs.get(("minio", "read-4mib" if name in READ_VARIANTS else name))
+        peer_name = "read-4mib" if name in READ_VARIANTS else name.removesuffix("-site-down")
+        peer_values = throughputs.get(("minio", peer_name))
         if system == "clast" and peer_values:
             line += f"  {statistics.median(values) / statistics.median(peer_values):.2f}x MinIO"
         print(line)
@@ -36,7 +37,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3, help="runs of each short scenario")
     parser.add_argument("--seconds", type=int, default=10, help="duration of those runs")
     parser.add_argument(
-        "--put-gibibytes", type=int, default=16, help="data size of `put` and `refill`"
+        "--put-gibibytes", type=int, default=16, help="data size of uploads and `refill`"
     )
     parser.add_argument(
         "--rate",

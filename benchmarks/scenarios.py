@@ -181,6 +181,7 @@ def run_clast_tls(run: Run) -> None:
     with start_clast(f"{UNCACHED} {TLS}") as clast:
         measure_warm_reads(run, clast, TLS_SCENARIOS)
         measure_cold_reads(run, clast, "tls-cold")
+        measure_site_outage(run, clast, "tls-site-down")
 
 
 def run_clast_many_nodes(run: Run) -> None:
@@ -200,21 +201,31 @@ def run_clast_main(run: Run) -> None:
                 run.measure_load(clast, name, f"{run.get_main_options(2)} {outage}", False)
 
 
-def run_put(run: Run, system: System) -> None:
+def run_put(run: Run, system: System, name: str) -> None:
     options = f"--workload put --object-count {16 * run.put_gibibytes}"
-    run.measure_load(system, "put", options, False)
+    run.measure_load(system, name, options, False)
 
 
 def run_minio_put(run: Run) -> None:
     with start_minio() as minio:
-        run_put(run, minio)
+        run_put(run, minio, "put")
 
 
 def run_clast_put(run: Run) -> None:
     with start_clast() as clast:
-        run_put(run, clast)
+        run_put(run, clast, "put")
     disk_limit = measure_write_limit(run.put_gibibytes << 30)
     print(json.dumps({"disk_write_limit_mb_per_second": round(disk_limit / 1e6)}), flush=True)
+
+
+def run_minio_tls_put(run: Run) -> None:
+    with start_minio(uses_tls=True) as minio:
+        run_put(run, minio, "tls-put")
+
+
+def run_clast_tls_put(run: Run) -> None:
+    with start_clast(TLS) as clast:
+        run_put(run, clast, "tls-put")
 
 
 def remove_repair_limits(clast: Clast) -> None:
@@ -379,10 +390,12 @@ SETUPS: list[tuple[str, Callable[[Run], None], set[str]]] = [
     ("clast", run_clast_main, {*OUTAGE_CLUSTERS}),
     ("clast", run_clast_refill, {"refill"}),
     ("minio", run_minio_tls, {*TLS_SCENARIOS}),
-    ("clast", run_clast_tls, {*TLS_SCENARIOS, "tls-cold"}),
+    ("clast", run_clast_tls, {*TLS_SCENARIOS, "tls-cold", "tls-site-down"}),
     ("clast", run_clast_many_nodes, {"nodes-600", "nodes-1000"}),
     ("clast", run_clast_dense, {"dense", "dense-avx2"}),
     ("clast", run_clast_wan, {"wan-64kib", "wan-get-2gb", "wan-slow-nodes"}),
     ("minio", run_minio_put, {"put"}),
     ("clast", run_clast_put, {"put"}),
+    ("minio", run_minio_tls_put, {"tls-put"}),
+    ("clast", run_clast_tls_put, {"tls-put"}),
 ]
