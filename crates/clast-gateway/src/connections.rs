@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// Limits the handshakes of a starting gateway, and its padding to about 1 Gbit/s at a round trip
+/// Limits the handshakes of a starting gateway, and its padding to about 2 Gbit/s at a round trip
 /// of 30 ms.
 const MAX_CONCURRENT_NODE_COUNT: usize = 16;
 /// An unresponsive node occupies one of the concurrent attempts for at most this long.

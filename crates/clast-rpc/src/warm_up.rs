@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Lane, Method, Payload, Role, Router};
 
-/// Slow start ends with a window of about the length that was sent, and a usual response has 1 MiB.
-const RESPONSE_LENGTH: usize = 2 << 20;
+/// Slow start leaves a window of twice its longest flight: 3.7 MB after this length, and 1.9 MB after
+/// half of it. A run has 2.1 MB at the default depth, and up to twice that in a file's last stripe.
+const RESPONSE_LENGTH: usize = 4 << 20;
 const SEGMENT_LENGTH: usize = 64 << 10;
 
 static SEGMENT: LazyLock<Bytes> = LazyLock::new(|| vec![0; SEGMENT_LENGTH].into());

@@ -202,7 +202,7 @@ async fn a_connection_is_warmed_up_once() {
             .client
             .warm_up_connection(&fixture.peer, TIMEOUT)
             .await;
-        assert_eq!(fixture.client.byte_counts().received >> 20, 2);
+        assert_eq!(fixture.client.byte_counts().received >> 20, 4);
     }
 }
 
