@@ -161,6 +161,15 @@ impl PeerHealth {
         self.0.table.read().congestion.get_delay(Instant::now())
     }
 
+    /// Returns the part of the congestion delay that links and processors cause.
+    pub fn get_link_delay(&self) -> Duration {
+        self.0
+            .table
+            .read()
+            .link_congestion
+            .get_delay(Instant::now())
+    }
+
     /// Registers a read of `file` from `node`.
     pub fn open_request<'a>(&'a self, node: &'a Node, file: Generation) -> OpenRequest<'a> {
         OpenRequest {

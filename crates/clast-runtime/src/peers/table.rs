@@ -106,6 +106,8 @@ pub(super) struct HealthTable {
     typical_latencies: [TypicalLatency; 2],
     pub append_tail: Option<(Instant, Duration)>,
     pub congestion: CongestionMeter,
+    /// The same without the time at the disks.
+    pub link_congestion: CongestionMeter,
     pub silences: SilenceMeter,
     pub transfers: TransferMonitor,
 }
@@ -135,6 +137,7 @@ impl HealthTable {
             typical_latencies: Default::default(),
             append_tail: None,
             congestion: CongestionMeter::default(),
+            link_congestion: CongestionMeter::default(),
             silences: SilenceMeter::default(),
             transfers: TransferMonitor::default(),
         }
@@ -430,6 +433,11 @@ impl HealthTable {
         self.get_record_mut(node).last_answer_time = Some(now);
         if (self.find_exceptional_lag(&self.nodes[&node.id], now)).is_none() {
             self.congestion.record_read(node.site, latency, now);
+            (self.link_congestion).record_read(
+                node.site,
+                compute_network_time(latency, report),
+                now,
+            );
         }
     }
 

@@ -83,6 +83,8 @@ pub(super) struct Attempt<'a, H> {
     /// These have the status `Failed`, but are no evidence of a loss (I11).
     overloaded_slots: IndexSet,
     has_overload_hedge: bool,
+    /// The runs that were requested to replace pending ones.
+    racing_run_count: usize,
     /// The fewest records from which any plan so far decodes a symbol.
     min_input_count: usize,
     responses: FuturesUnordered<BoxFuture<'a, Response>>,
@@ -112,6 +114,7 @@ impl<'a, H: Holders> Attempt<'a, H> {
             overdue_slots: 0,
             overloaded_slots: 0,
             has_overload_hedge: false,
+            racing_run_count: 0,
             min_input_count: usize::MAX,
             responses: FuturesUnordered::new(),
             fragments: FragmentSet::new(window, holders.get_matrix()),
@@ -140,6 +143,10 @@ impl<'a, H: Holders> Attempt<'a, H> {
             }
         }
         iter_indices(self.overdue_slots).for_each(|slot| self.holders.report_overtaken_run(slot));
+        if self.racing_run_count > 0 && self.fragments.decoded_count == 0 {
+            self.budget.record_unused_hedges(self.racing_run_count);
+            (self.metrics.unused_hedge_runs).inc_by(self.racing_run_count as u64);
+        }
         self.metrics
             .decoded_symbols
             .inc_by(self.fragments.decoded_count);
@@ -158,6 +165,7 @@ impl<'a, H: Holders> Attempt<'a, H> {
                 let requests = self.plan_requests()?;
                 if self.pay_for_hedge(&requests, 0, &forecasts).await? {
                     self.overdue_slots |= self.pending.remove_hedged_requests();
+                    self.racing_run_count += requests.slots.count_ones() as usize;
                     self.send_requests(requests, Trigger::Late);
                 }
             }

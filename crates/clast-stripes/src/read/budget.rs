@@ -14,6 +14,9 @@ const HEDGE_SHARE: f64 = 0.25;
 const MIN_HEDGE_RATE: f64 = 8.0;
 /// Unused hedges decay with this time constant, so that a burst is a share of the traffic too.
 const HEDGE_LIFETIME_SECONDS: f64 = 16.0;
+/// A hedge that the original request overtakes costs this many times its runs. Where most do, as on
+/// a network that is slow everywhere, they would otherwise add a quarter to its load for no gain.
+const UNUSED_HEDGE_FACTOR: usize = 4;
 
 /// A token bucket of runs.
 struct HedgeBudget {
@@ -62,6 +65,11 @@ impl RecoveryBudget {
 
     pub fn record_direct_runs(&self, run_count: usize) {
         self.hedges.lock().refill(run_count, Instant::now());
+    }
+
+    /// Charges the rest of the cost of `run_count` hedged runs that were not needed.
+    pub fn record_unused_hedges(&self, run_count: usize) {
+        (self.hedges.lock()).spend_runs((UNUSED_HEDGE_FACTOR - 1) * run_count, Instant::now());
     }
 
     /// Later hedges wait until an overdraft is repaid.

@@ -51,6 +51,7 @@ pub struct ReadMetrics {
     pub decoded_symbols: Counter,
     pub requested_fragments: Counter,
     pub hedged_fragments: Counter,
+    pub unused_hedge_runs: Counter,
     pub corrupt_fragments: Counter,
     pub recoded_runs: Counter,
     pub failed_sums: Counter,
@@ -95,6 +96,10 @@ impl ReadMetrics {
             requested_fragments: registry.add_metric("requested_fragments", "Fragments requested"),
             hedged_fragments: registry
                 .add_metric("hedged_fragments", "Fragments requested as hedges"),
+            unused_hedge_runs: registry.add_metric(
+                "unused_hedge_runs",
+                "Runs of hedges that the original request overtook",
+            ),
             corrupt_fragments: registry
                 .add_metric("corrupt_fragments", "Fragments reported as damaged"),
             recoded_runs: registry.add_metric("recoded_runs", "Runs requested as terms of a sum"),

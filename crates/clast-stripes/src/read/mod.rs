@@ -170,7 +170,11 @@ impl Reader {
 
     /// Returns the handlers through which other gateways use this one's cache, if it is shared.
     pub fn create_cache_router(&self) -> Option<Router> {
-        Some(self.fetcher.shared_cache.as_ref()?.create_router())
+        let (cache, health) = (
+            self.fetcher.shared_cache.as_ref()?,
+            self.fetcher.peer_health.clone(),
+        );
+        Some(cache.create_router(move || health.get_link_delay()))
     }
 
     /// Streams `range` of `stripes`, on the memory share of `access_key`.

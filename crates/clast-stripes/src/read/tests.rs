@@ -253,6 +253,20 @@ async fn only_hedges_around_a_holder_that_is_not_lost_are_rate_limited() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn hedges_that_lose_to_their_originals_get_a_quarter_of_the_budget() {
+    for (slow_slot_count, expected_rates) in [(1, 7.0..10.0), (48, 1.5..3.0)] {
+        let faults = Vec::from_iter((0..slow_slot_count).map(|slot| (slot, Fault::SlowLink)));
+        let ((volume, start), start_time) = (store_stripe(&faults), Instant::now());
+        for _ in 0..500 {
+            volume.read_range(start..start + 1).await.unwrap();
+        }
+        let extra_count = volume.take_requests().len() - 500;
+        let rate = extra_count as f64 / start_time.elapsed().as_secs_f64();
+        assert!(expected_rates.contains(&rate), "{slow_slot_count}: {rate}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn hedge_starts_when_waiting_costs_more_than_the_other_disks() {
     for (fault, other_delay_ms, expected_ms) in [
         (Fault::Paused, 0, 100..130),

@@ -46,6 +46,9 @@ use super::window::{ChunkRead, IndexSet, SymbolMap};
 /// The weight of a request for a run that another gateway can supply, whose copy here saves no disk read.
 pub(super) const COPY_WEIGHT: f64 = 0.25;
 const MAX_CONCURRENT_STORE_COUNT: usize = 8;
+/// A gateway whose own reads queue this long for its link or processors lists nothing. The others can
+/// read from the nodes instead, and its clients cannot.
+const MAX_LINK_DELAY: Duration = Duration::from_millis(250);
 
 struct SharedCacheMetrics {
     hit_symbols: Counter,
@@ -198,12 +201,18 @@ impl SharedCache {
     }
 
     /// Returns the handlers of the other gateways' calls.
-    pub fn create_router(self: &Arc<Self>) -> Router {
+    pub fn create_router(
+        self: &Arc<Self>,
+        get_link_delay: impl Fn() -> Duration + Send + Sync + 'static,
+    ) -> Router {
         let mut router = Router::new();
         let cache = self.clone();
         router.register(move |_, ReportMisses(keys), _| {
             cache.memory.count_requests(&keys);
-            let mut listing = cache.memory.list_runs();
+            let mut listing = match get_link_delay() < MAX_LINK_DELAY {
+                true => cache.memory.list_runs(),
+                false => Vec::new(),
+            };
             listing.retain(|&(key, _)| cache.may_own_run(key));
             async move { Ok((listing, Payload::empty())) }
         });

@@ -129,12 +129,18 @@ fn create_listing_router() -> Router {
 }
 
 #[tokio::test]
-async fn popular_runs_move_to_their_owner_which_then_supplies_them() {
-    let [reader, owner] = start_caches(SharedCache::create_router);
+async fn popular_runs_move_to_their_owner_which_supplies_them_unless_it_is_congested() {
+    let link_delay = Arc::new(parking_lot::Mutex::new(Duration::ZERO));
+    let owner_delay = link_delay.clone();
+    let [reader, owner] = start_caches(|cache| cache.create_router(move || *owner_delay.lock()));
     assert_eq!(read_stripe(&reader).await, create_stripe().1.len());
     read_until(&reader, |fetched_count| fetched_count == 0).await;
     assert_eq!(owner.memory.list_runs().len(), PROFILE.symbol_count());
     assert_eq!(reader.metrics.invalid_runs.get(), 0);
+
+    *link_delay.lock() = MAX_LINK_DELAY;
+    let symbol_count = create_stripe().1.len();
+    read_until(&reader, |fetched_count| fetched_count == symbol_count).await;
 }
 
 #[tokio::test]

@@ -30,6 +30,8 @@ pub enum Fault {
     /// The gateway has just noticed that the holder is paused, which it is for another 0.5 s.
     Silent,
     HungDisk,
+    /// It answers probes at once, and reads after 0.4 s.
+    SlowLink,
     Overloaded,
     Backlogged,
     /// Its disk has a standing queue of this many milliseconds.
@@ -238,6 +240,7 @@ impl Holders for MockHolders<'_> {
             Some(Fault::Down | Fault::Killed) => return Err(RequestError::Unavailable),
             Some(Fault::Paused | Fault::HungDisk) => pending().await,
             Some(Fault::Silent) => tokio::time::sleep(Duration::from_millis(500)).await,
+            Some(Fault::SlowLink) => tokio::time::sleep(Duration::from_millis(400)).await,
             Some(Fault::Overloaded) => return Err(RequestError::Overloaded),
             Some(Fault::Unreadable(offset)) if range.contains(&offset) => {
                 return Err(RequestError::Damaged);
@@ -272,6 +275,9 @@ impl Holders for MockHolders<'_> {
     }
 
     fn report_overtaken_run(&self, slot: usize) {
-        assert_eq!(self.get_fault(slot), Some(Fault::HungDisk));
+        assert!(matches!(
+            self.get_fault(slot),
+            Some(Fault::HungDisk | Fault::SlowLink)
+        ));
     }
 }
