@@ -83,7 +83,7 @@ pub(super) struct Attempt<'a, H> {
     /// These have the status `Failed`, but are no evidence of a loss (I11).
     overloaded_slots: IndexSet,
     has_overload_hedge: bool,
-    /// The runs that were requested to replace pending ones.
+    /// The runs that were requested to replace pending ones of nodes that answer probes.
     racing_run_count: usize,
     /// The fewest records from which any plan so far decodes a symbol.
     min_input_count: usize,
@@ -164,8 +164,11 @@ impl<'a, H: Holders> Attempt<'a, H> {
             if !forecasts.is_empty() {
                 let requests = self.plan_requests()?;
                 if self.pay_for_hedge(&requests, 0, &forecasts).await? {
-                    self.overdue_slots |= self.pending.remove_hedged_requests();
-                    self.racing_run_count += requests.slots.count_ones() as usize;
+                    let overdue_slots = self.pending.remove_hedged_requests();
+                    if overdue_slots != 0 {
+                        self.racing_run_count += requests.slots.count_ones() as usize;
+                    }
+                    self.overdue_slots |= overdue_slots;
                     self.send_requests(requests, Trigger::Late);
                 }
             }

@@ -14,8 +14,8 @@ const HEDGE_SHARE: f64 = 0.25;
 const MIN_HEDGE_RATE: f64 = 8.0;
 /// Unused hedges decay with this time constant, so that a burst is a share of the traffic too.
 const HEDGE_LIFETIME_SECONDS: f64 = 16.0;
-/// A hedge that the original request overtakes costs this many times its runs. Where most do, as on
-/// a network that is slow everywhere, they would otherwise add a quarter to its load for no gain.
+/// A hedge that loses to a holder which was not silent costs this many times its runs. On a network
+/// that is slow everywhere, such hedges would otherwise add a quarter to its load for no gain.
 const UNUSED_HEDGE_FACTOR: usize = 4;
 
 /// A token bucket of runs.

@@ -98,7 +98,7 @@ impl ReadMetrics {
                 .add_metric("hedged_fragments", "Fragments requested as hedges"),
             unused_hedge_runs: registry.add_metric(
                 "unused_hedge_runs",
-                "Runs of hedges that the original request overtook",
+                "Runs of hedges that lost to a holder which was not silent",
             ),
             corrupt_fragments: registry
                 .add_metric("corrupt_fragments", "Fragments reported as damaged"),
