@@ -14,15 +14,17 @@ import subprocess
 import tempfile
 import time
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import chdir
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any, TypeVar
+from urllib.parse import urlencode
 
 import boto3  # type: ignore[import-untyped]
 import requests
 from botocore.config import Config
+from botocore.exceptions import ClientError
 from requests.auth import HTTPDigestAuth
 from systems import PROGRAM, Clast, start_clast
 from waveform_data import EPOCH, RECORD_LENGTH, Layout
@@ -234,6 +236,62 @@ def run_waveforms(timer: Timer, arguments: argparse.Namespace) -> None:
         timer.time_http(f"/fdsnws/dataselect/1/{resource}")
 
 
+def run_time_ranges(timer: Timer, arguments: argparse.Namespace) -> None:
+    """Ten sources have a file for each minute."""
+    lines = []
+    Path("source").mkdir()
+    for index in range(arguments.file_count):
+        Path("source", str(index)).write_bytes(os.urandom(4096))
+        minute = f"{EPOCH + timedelta(minutes=index // 10):%FT%H:%M}"
+        lines.append(f"DAS.{index % 10} {minute} {minute}:59.999 {index}\n")
+    Path("list").write_text("".join(lines))
+    timer.time_command(f"bucket anonymous-read {BUCKET} on")
+    timer.time_command(f"put source s3://{BUCKET}/plain/")
+    timer.time_commands(*[f"put source s3://{BUCKET}/stated/ --time-ranges list"] * 2)
+    time_text, now = f"{EPOCH:%FT%T}", f"{datetime.now(UTC):%FT%T.%f}"
+    for query, expected_count in [
+        ({"source": "DAS.0", "start": time_text, "end": time_text}, 1),
+        ({"source": "DAS.*", "start": time_text, "end": time_text}, 10),
+        ({"source": "DAS.*"}, arguments.file_count),
+        ({"asof": now}, arguments.file_count),
+    ]:
+        options = " ".join(f"--{name} {value}" for name, value in query.items())
+        output = timer.time_command(f"find {BUCKET} {options}", RUN_COUNT)
+        check_equal(len(output.splitlines()), expected_count)
+        page = timer.time_http(f"/clast-admin/v1/time-ranges?bucket={BUCKET}&{urlencode(query)}")
+        check_equal(len(json.loads(page)["files"]), min(expected_count, 1000))
+
+
+def run_quotas(timer: Timer, arguments: argparse.Namespace) -> None:
+    """Far from its quota, a gateway reuses its sample of the usage. Near it, each upload waits."""
+    Path("source").mkdir()
+    for index in range(arguments.file_count):
+        Path("source", str(index)).write_bytes(os.urandom(4096))
+    large_body = os.urandom(100 * MIB)
+    for name, quota in [("none", "none"), ("far", "1PB"), ("near", None)]:
+        used_bytes = json.loads(timer.time_command(f"du {BUCKET} --json"))[0]["size"]
+        timer.time_command(f"bucket quota {BUCKET} {quota or used_bytes + 400 * MIB}")
+        for label, body, count in [("4 KiB", bytes(4096), 51), ("100 MiB", large_body, 3)]:
+            keys = (f"{name}/{label}/{index}" for index in range(count))
+
+            def upload_body(keys: Iterator[str] = keys, body: bytes = body) -> None:
+                timer.s3.put_object(Bucket=BUCKET, Key=next(keys), Body=body)
+
+            timer.time_call(f"S3 put_object {label}", upload_body, count)
+        timer.time_command(f"put source s3://{BUCKET}/{name}/")
+        timer.time_commands("status", f"bucket quota {BUCKET}", run_count=RUN_COUNT)
+
+    def upload_beyond_quota() -> None:
+        try:
+            timer.s3.put_object(Bucket=BUCKET, Key="refused", Body=large_body)
+        except ClientError as error:
+            return check_equal(error.response["Error"]["Code"], "QuotaExceeded")
+        raise ValueError("the upload was not refused")
+
+    timer.time_command(f"bucket quota {BUCKET} 0")
+    timer.time_call("S3 put_object 100 MiB, refused", upload_beyond_quota, RUN_COUNT)
+
+
 def run_administration(timer: Timer, _: argparse.Namespace) -> None:
     directory = timer.cluster.directory
     key = json.loads(timer.time_command("key create --monitor --json"))["access_key"]
@@ -264,6 +322,8 @@ WORKLOADS: dict[str, Callable[[Timer, argparse.Namespace], None]] = {
     "large": run_large,
     "directory": run_directory,
     "waveforms": run_waveforms,
+    "time_ranges": run_time_ranges,
+    "quotas": run_quotas,
     "administration": run_administration,
     "standalone": run_standalone,
 }
@@ -274,7 +334,7 @@ def main() -> None:
     parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))
     parser.add_argument("--large-size", type=int, default=20_000_000_000, metavar="BYTES")
     parser.add_argument("--waveform-size", type=int, default=1_000_000_000, metavar="BYTES")
-    parser.add_argument("--file-count", type=int, default=2000, help="files in `directory`")
+    parser.add_argument("--file-count", type=int, default=2000, help="files in a directory")
     arguments = parser.parse_args()
     command_lines = []
     for name in arguments.workloads:

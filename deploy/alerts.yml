@@ -169,6 +169,12 @@ groups:
         annotations:
           summary: "{{ $labels.site }} has {{ $value | humanizePercentage }} free space"
           action: Add nodes to the site. Repair needs free space too.
+      - alert: ClastBucketNearQuota
+        expr: max by (bucket) (clast_cluster_bucket_used_bytes / clast_cluster_bucket_quota_bytes) >= 0.8
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.bucket }} has used {{ $value | humanizePercentage }} of its quota"
+          action: Check its writers with `clast usage`, and raise the quota with `clast bucket quota`.
       - alert: ClastCertificateExpiring
         expr: clast_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

@@ -51,6 +51,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Publishing a key after its manifest copy](publication.md)
 - [Manifest copies that share a chunk](backfill.md)
 - [Accounting without slowing reads](accounting.md)
+- [Bucket quotas](quotas.md)
 - [Format activation](format-activation.md)
 
 ## Writes
@@ -86,6 +87,7 @@ Each entry records one design decision: the problem, the options with their meas
 
 - [The time index](time-index.md)
 - [Time queries over long links](time-queries.md)
+- [Stated time ranges](stated-time-ranges.md)
 - [Trimming records to the window](trimming.md)
 - [Agreement with libmseed](libmseed-agreement.md)
 - [Which buckets the FDSN services serve](served-buckets.md)

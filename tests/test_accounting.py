@@ -220,7 +220,8 @@ def test_du_counts_each_object_once_and_survives_a_catalog_recovery(cluster, cli
     upload.complete(upload.upload_parts([bytes(30)]))
     Upload(client, bucket, "open").upload_part(1, bytes(4))
     expected = {"bucket": bucket, "object_count": 3, "size": 2030, "is_complete": True}
-    assert cluster.get_report("du", f"s3://{bucket}") == [expected]
+    expected |= {"unfinished_size": 0, "quota": None}
+    assert cluster.get_report("du", f"s3://{bucket}") == [expected | {"unfinished_size": 4}]
     assert "NoSuchBucket" in cluster.run_command("du", "s3://absent").stderr
     rebuild_catalog(cluster)
     assert expected in cluster.get_report("du")

@@ -93,6 +93,7 @@ class FixtureTests:
     def test_du_includes_the_files_of_the_earlier_release(self, cluster, client):
         sizes = [entry["Size"] for entry in client.list_objects_v2(Bucket="archive")["Contents"]]
         totals = {"object_count": len(sizes), "size": sum(sizes), "is_complete": True}
+        totals |= {"unfinished_size": 0, "quota": None}
         assert cluster.get_report("du", "archive") == [{"bucket": "archive"} | totals]
 
     def test_access_key_keeps_its_scope(self, cluster, expected):

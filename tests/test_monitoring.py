@@ -34,6 +34,8 @@ def small_cluster(clast_binary, tmp_path_factory):
         with start_cluster(clast_binary, directory, *CLUSTER_OPTIONS) as cluster:
             client = cluster.create_client()
             client.create_bucket(Bucket="archive")
+            cluster.wait_for_latest_format()
+            cluster.get_report("bucket", "quota", "archive", "1GB")
             client.put_object(Bucket="archive", Key="key", Body=bytes(OBJECT_SIZE))
             client.get_object(Bucket="archive", Key="key")["Body"].read()
             yield cluster

@@ -20,7 +20,7 @@ from botocore.config import Config
 from botocore.exceptions import ClientError
 
 from support.cluster import COMMAND_TIMEOUT_SECONDS, Cluster, start_cluster, wait_until
-from support.s3 import MIB, Upload, generate_bytes, read_object
+from support.s3 import MIB, NO_RETRIES, Upload, expect_error, generate_bytes, read_object
 
 pytestmark = pytest.mark.previous_binary
 
@@ -249,6 +249,12 @@ def test_hold_outlasts_restarts_and_a_rollback(
     assert set(read_directory_formats(new_cluster).values()) == {previous_format}
 
     if has_new_format:
+        # An acknowledgement would promise that queries find the file.
+        values = {"source": "DAS", "start": "2026-01-01", "end": "2026-01-02"}
+        metadata = {f"clast-index-{name}": value for name, value in values.items()}
+        client = new_cluster.create_client(0, NO_RETRIES)
+        with expect_error(503, "ServiceUnavailable", "format"):
+            client.put_object(Bucket=BUCKET, Key="stated", Body=b"data", Metadata=metadata)
         new_cluster.run_dev_command("kill", "node-11")
         wait_for_format_report(new_cluster, down_processes=["node-11"], outdated_processes=[])
         assert "--force-activation: node-11" in run_failing_format("--activate")

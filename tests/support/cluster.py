@@ -109,6 +109,18 @@ class Cluster:
             command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS
         )
 
+    def run_command_as(self, key: dict[str, str], *arguments) -> subprocess.CompletedProcess:
+        """Like `run_command`, with a result of `create_key` instead of the administrator's key."""
+        command = [self.binary, *arguments, "--endpoint", self.endpoint]
+        environment = os.environ | {name.upper(): value for name, value in key.items()}
+        return subprocess.run(
+            command,
+            env=environment,
+            capture_output=True,
+            text=True,
+            timeout=COMMAND_TIMEOUT_SECONDS,
+        )
+
     def wait_for_latest_format(self) -> None:
         def is_latest_format_active() -> bool:
             report = self.get_report("cluster", "format")

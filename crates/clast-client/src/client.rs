@@ -192,7 +192,7 @@ impl Client {
         let headers = request
             .headers
             .iter()
-            .map(|(name, value)| (*name, value.as_str()));
+            .map(|(name, value)| (&**name, value.as_str()));
         let body = if request.method == http::Method::PUT {
             // Uploads carry a signed checksum header, which is cheaper than a SHA-256.
             SignableBody::UnsignedPayload

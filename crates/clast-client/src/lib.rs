@@ -17,4 +17,4 @@ pub use cluster_file::{ClusterFile, ClusterFileError, GatewayEntry, NodeEntry};
 pub use error::ClientError;
 pub use layout::{FileLayout, RoutedRange, SiteRange, SiteRouter};
 pub use request::{Request, encode_path};
-pub use s3::{BucketEntry, ObjectEntry, UploadedPart};
+pub use s3::{BucketEntry, ObjectEntry, UploadAttributes, UploadedPart};

@@ -48,6 +48,15 @@ pub struct UploadedPart {
     pub etag: String,
 }
 
+/// What an upload stores beside its content.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct UploadAttributes<'a> {
+    /// The URL-encoded tags.
+    pub tags: Option<&'a str>,
+    /// Lower-case names without `x-amz-meta-`, with their values.
+    pub user_metadata: &'a [(&'a str, String)],
+}
+
 impl Request {
     /// Creates a GetObject request for a non-empty `range`.
     pub fn for_range(bucket: &str, key: &str, range: Range<u64>) -> Self {
@@ -55,8 +64,11 @@ impl Request {
             .with_header("range", format!("bytes={}-{}", range.start, range.end - 1))
     }
 
-    fn with_tags(self, tags: Option<&str>) -> Self {
-        match tags {
+    fn with_attributes(mut self, attributes: UploadAttributes<'_>) -> Self {
+        for (name, value) in attributes.user_metadata {
+            self = self.with_header(format!("x-amz-meta-{name}"), value);
+        }
+        match attributes.tags {
             Some(tags) => self.with_header("x-amz-tagging", tags),
             None => self,
         }
@@ -106,18 +118,19 @@ impl Client {
         key: &str,
         body: Bytes,
     ) -> Result<(), ClientError> {
-        self.put_tagged_object(bucket, key, body, None).await
+        self.put_object_with_attributes(bucket, key, body, Default::default())
+            .await
     }
 
-    /// Like [`Self::put_object`], with the URL-encoded `tags`.
-    pub async fn put_tagged_object(
+    /// Like [`Self::put_object`], with `attributes`.
+    pub async fn put_object_with_attributes(
         &self,
         bucket: &str,
         key: &str,
         body: Bytes,
-        tags: Option<&str>,
+        attributes: UploadAttributes<'_>,
     ) -> Result<(), ClientError> {
-        self.send_request(&Request::for_upload(bucket, key, body).with_tags(tags))
+        self.send_request(&Request::for_upload(bucket, key, body).with_attributes(attributes))
             .await
             .map(drop)
     }
@@ -224,15 +237,16 @@ impl Client {
 
     /// Starts a multipart upload and returns its ID.
     pub async fn create_upload(&self, bucket: &str, key: &str) -> Result<String, ClientError> {
-        self.create_tagged_upload(bucket, key, None).await
+        self.create_upload_with_attributes(bucket, key, Default::default())
+            .await
     }
 
-    /// Like [`Self::create_upload`], with the URL-encoded `tags`.
-    pub async fn create_tagged_upload(
+    /// Like [`Self::create_upload`], with `attributes`.
+    pub async fn create_upload_with_attributes(
         &self,
         bucket: &str,
         key: &str,
-        tags: Option<&str>,
+        attributes: UploadAttributes<'_>,
     ) -> Result<String, ClientError> {
         #[derive(Deserialize)]
         #[serde(rename_all = "PascalCase")]
@@ -241,7 +255,7 @@ impl Client {
         }
         let request = Request::for_object(Method::POST, bucket, key)
             .with_query("uploads", "")
-            .with_tags(tags)
+            .with_attributes(attributes)
             .with_body(Bytes::new());
         Ok(self.fetch_xml::<Upload>(&request).await?.upload_id)
     }

@@ -34,6 +34,17 @@ pub struct SetAnonymousRead {
     pub public_from: Option<Timestamp>,
 }
 
+/// The command that sets or removes the quota of a bucket.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SetQuota {
+    /// The name of the bucket.
+    pub bucket: String,
+    /// In bytes. The field is required, and null removes the quota.
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub quota: Option<u64>,
+}
+
 /// Creates and finds buckets, and decides on anonymous reads.
 pub struct Buckets {
     pub(crate) cluster: Arc<ClusterHandle>,
@@ -80,6 +91,16 @@ impl Buckets {
             ?public_from,
             "set anonymous reads"
         );
+        self.cluster.refresh_view().await.map(drop)
+    }
+
+    /// Commits `command` and applies it to this gateway.
+    pub async fn set_quota(
+        &self,
+        SetQuota { bucket, quota }: &SetQuota,
+    ) -> Result<(), MetadataError> {
+        self.cluster.metadata.set_quota(bucket, *quota).await?;
+        tracing::info!(bucket, ?quota, "set a bucket's quota");
         self.cluster.refresh_view().await.map(drop)
     }
 

@@ -30,5 +30,5 @@ pub use registration::UnregisteredGateway;
 pub use security::AccessKeyPair;
 
 pub use bucket_name::check_bucket_name;
-pub use buckets::{CreateBucketError, SetAnonymousRead};
+pub use buckets::{CreateBucketError, SetAnonymousRead, SetQuota};
 pub use config::GatewayConfig;

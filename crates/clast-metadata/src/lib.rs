@@ -37,6 +37,7 @@ pub use catalog::publication::{CompletedParts, KeyState, KeyVersion, Reservation
 pub use catalog::recovery::{OPEN_SHARD_EPOCH, RestoreOutcome};
 pub use catalog::secondary::{ObjectRow, RowSelector, SecondaryRow};
 pub use catalog::stripe::{Stripe, StripeList};
+pub use catalog::time_ranges::{RangeCursor, RangePage, RangePosition, RangeRow, RangeSelector};
 pub use catalog::totals::{BucketTotals, ShardTotals, TotalsCursor};
 pub use catalog::types::*;
 pub use catalog::unindexed::IndexState;

@@ -3,6 +3,7 @@
 //! A stored key is the table's prefix byte followed by an order-preserving encoding of the row's
 //! key. A stored value is a format version followed by MessagePack.
 
+use std::collections::BTreeMap;
 use std::marker::PhantomData;
 
 use clast_codec::Hash;
@@ -55,6 +56,7 @@ implement_key! {
     u64 => |value| value.to_be_bytes();
     i64 => |value| (value ^ i64::MIN).to_be_bytes();
     [u8] => |value| value;
+    Vec<u8> => |value| value;
     NodeId => |id| id.0.to_be_bytes();
     GatewayId => |id| id.0.to_be_bytes();
     VolumeId => |id| id.0.to_be_bytes();
@@ -190,6 +192,21 @@ impl<V: Serialize + DeserializeOwned> Table<V> {
             let (key, value) = row?;
             Ok((key[1..].to_vec(), self.decode_value(&value)?))
         }))
+    }
+
+    /// Reads the row of `name`, or else every row, from a table whose keys are strings.
+    pub(crate) fn load_by_name(
+        &self,
+        view: &ReadView,
+        name: Option<&str>,
+    ) -> Outcome<BTreeMap<String, V>> {
+        if let Some(name) = name {
+            let row = self.get(view, name)?;
+            return Ok(row.map(|row| (name.to_owned(), row)).into_iter().collect());
+        }
+        (self.scan_entries(view, ())?)
+            .map(|entry| entry.map(|(key, row)| (decode_leading_string(&key), row)))
+            .collect()
     }
 
     /// Iterates over the rows from `start` to before `end`.

@@ -49,6 +49,7 @@ impl ObjectAttributes {
     /// Returns the earliest format version in which every gateway can serve these attributes.
     pub fn get_required_format(&self) -> FormatVersion {
         match self.tags.is_empty() && self.headers.values().all(|value| value.is_ascii()) {
+            _ if self.time_range.is_some() => FormatVersion::TIME_RANGES,
             true => FormatVersion::V1,
             false => FormatVersion::EXTENDED_ATTRIBUTES,
         }

@@ -24,7 +24,7 @@ use crate::proposal::{
 };
 use crate::redundancy::Evidence;
 use crate::restoration::RepeatedWrite;
-use crate::{ObjectError, Objects, mac, validate_key};
+use crate::{ObjectError, Objects, QuotaSubject, mac, validate_key};
 
 /// An object that may be acknowledged.
 #[derive(Debug)]
@@ -128,11 +128,18 @@ impl Objects {
             // This fails for an absent key, which may have other bytes in a lost history.
             (self.get_manifest(&proposal.manifest.bucket, &proposal.manifest.key)).await?;
         }
+        let (name, size) = (proposal.manifest.get_name(), proposal.manifest.size);
+        // The parts of a completion are counted already.
+        let quota_permit = match completion {
+            Some(_) => None,
+            None => (self.acquire_quota(QuotaSubject::Object(&name), size)).await?,
+        };
         #[cfg(feature = "fault-injection")]
         crate::faults::wait_while_set("pause_reservation").await;
         proposal.manifest.created_at = Timestamp::now();
         let completed = completion.as_ref().map(|completion| &completion.completed);
         let state = self.reserve_key(&mut proposal, completed).await?;
+        drop(quota_permit);
         wait_until_effective(state.manifest.created_at).await;
         let created = state.manifest.write_id == proposal.manifest.write_id;
         let manifest = if created {
@@ -186,14 +193,14 @@ impl Objects {
         Err(describe_exhausted_attempts())
     }
 
-    /// Proposes `insert`. If it has rows and the answer is late, it does so again with the present time.
+    /// Proposes `insert`. If it is searchable and the answer is late, it does so again with the present time.
     async fn send_reservation(
         &self,
         mut insert: ManifestInsert,
         completed: Option<&CompletedParts>,
     ) -> Result<Reservation, MetadataError> {
         let (metadata, name) = (&self.cluster.metadata, insert.manifest.get_name());
-        if !insert.secondary_rows.is_empty() {
+        if insert.manifest.is_searchable(&insert.secondary_rows) {
             let reservation = metadata.reserve_key(insert.clone(), completed.cloned());
             if let Some(answer) = reserve_promptly(metadata, &name, reservation).await? {
                 return Ok(answer);
@@ -223,6 +230,10 @@ impl Objects {
         if requires_absent_key || !self.has_same_content(source, &stored).await? {
             // The upload stays open, so that its client can abort it.
             return Err(ObjectError::Conflict);
+        }
+        let stated_range = &source.attributes.time_range;
+        if stated_range.is_some() && *stated_range != state.manifest.attributes.time_range {
+            return Err(ObjectError::TimeRangeConflict);
         }
         #[cfg(feature = "fault-injection")]
         if clast_faults::is_fault_set("bug_acknowledge_degraded_key") {

@@ -330,6 +330,10 @@ impl Objects {
             Some("it is the same key")
         } else if new.exclusion.is_excluded || new.exclusion.is_withdrawn() {
             Some("it is itself excluded, superseded or withdrawn")
+        } else if new.manifest.attributes.time_range.is_none()
+            && old.manifest.attributes.time_range.is_some()
+        {
+            Some("it has no stated time range")
         } else if !self.has_rows(&new.manifest).await? && self.has_rows(&old.manifest).await? {
             Some("it has no miniSEED records with samples")
         } else {

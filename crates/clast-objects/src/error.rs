@@ -18,6 +18,25 @@ pub enum ObjectError {
     /// The key holds other content.
     #[error("the key already holds different content, and keys are write-once")]
     Conflict,
+    /// The key holds the same content, but searches would not find it by the stated time range.
+    #[error(
+        "the key already holds this content with another time range or none, and keys are write-once; copy it to a new key with the new range"
+    )]
+    TimeRangeConflict,
+    /// The write does not fit in its bucket.
+    #[error(
+        "bucket {bucket:?} has used {used_bytes} bytes of its quota of {quota}, so {size} more do not fit; abort its unfinished multipart uploads, or ask an administrator to raise the quota"
+    )]
+    QuotaExceeded {
+        /// The bucket's name.
+        bucket: String,
+        /// Its quota in bytes.
+        quota: u64,
+        /// The bytes of its objects and open uploads.
+        used_bytes: u64,
+        /// The size of the write.
+        size: u64,
+    },
     /// The upload is unknown, aborted or completed.
     #[error("the multipart upload does not exist, or was aborted or completed")]
     NoSuchUpload,

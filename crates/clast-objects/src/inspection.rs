@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_codec::{Hash, Profile};
-use clast_metadata::{ChunkRef, FileName, KeyState, Stripe, StripeList};
+use clast_metadata::{ChunkRef, FileName, KeyState, Stripe, StripeList, TimeRange};
 use clast_runtime::cluster::MAX_CONCURRENT_LOOKUP_COUNT;
 use clast_stripes::read::ReadError;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -54,6 +54,9 @@ pub struct DurableFile {
     pub profile: Profile,
     /// A file without a time index has no miniSEED records.
     pub has_time_index: bool,
+    /// What the uploader has stated.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_range: Option<TimeRange>,
 }
 
 /// The condition of consecutive chunks of a file, its time index and its manifest copy.
@@ -141,6 +144,7 @@ impl Objects {
                 part_sizes: manifest.part_sizes,
                 profile: self.cluster.profile,
                 has_time_index: !manifest.attachments.is_empty(),
+                time_range: manifest.attributes.time_range,
             };
             report.durable.insert(manifest.key, file);
         }

@@ -27,6 +27,7 @@ mod manifest_copy;
 mod multipart;
 mod proposal;
 mod publication;
+mod quota;
 mod reachability;
 mod redundancy;
 mod relocation;
@@ -68,6 +69,7 @@ pub use self::inspection::{
 pub use self::loss::LossReport;
 pub use self::manifest_copy::{InvalidManifestCopy, ManifestAssembler, ManifestCopy};
 pub use self::multipart::{Assembly, Completion, validate_part_number};
+pub use self::quota::QuotaSubject;
 pub use self::reachability::HolderMonitor;
 pub use self::restoration::{RestorationReport, RestorationRequest};
 
@@ -101,6 +103,7 @@ pub struct Objects {
     reader: Reader,
     indexer: Arc<dyn Indexer>,
     manifests: Arc<ManifestCache>,
+    quotas: Arc<quota::QuotaTable>,
     check_limits: Arc<holders::CheckLimits>,
     holder_monitor: Arc<HolderMonitor>,
     stripe_read_permits: Arc<Semaphore>,
@@ -133,6 +136,7 @@ impl Objects {
             reader,
             indexer,
             manifests: Arc::new(ManifestCache::new(manifest_cache_size)),
+            quotas: Arc::default(),
             check_limits: Arc::default(),
             repeated_rewrites: Arc::default(),
             holder_monitor: Arc::new(holder_monitor),

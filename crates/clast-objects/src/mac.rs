@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 
 use clast_metadata::{
-    Attachment, Checksum, ChunkRef, Manifest, ObjectAttributes, Part, StripeList, UploadRef,
+    Attachment, Checksum, ChunkRef, Manifest, ObjectAttributes, Part, StripeList, TimeRange,
+    UploadRef,
 };
 
 use crate::ObjectError;
@@ -77,6 +78,7 @@ fn compute_manifest_mac(mac_key: &MacKey, manifest: &Manifest) -> blake3::Hash {
         user_metadata,
         checksum,
         tags,
+        time_range,
     } = attributes;
     let mut input = MacInput::new(mac_key, "manifest 1", bucket, key);
     input.add_numbers(&[*size, *crc64, created_at.0]);
@@ -91,12 +93,17 @@ fn compute_manifest_mac(mac_key: &MacKey, manifest: &Manifest) -> blake3::Hash {
     input.add_attachments(attachments);
     // With the defaults of these fields, a manifest has the MAC of format 1.
     let added_numbers = [*revision, *attachment_revision, u64::from(*recovery_epoch)];
-    if added_numbers != [0; 3] || !tags.is_empty() {
+    if added_numbers != [0; 3] || !tags.is_empty() || time_range.is_some() {
         input.add_numbers(&added_numbers);
     }
     if !tags.is_empty() {
         input.add_bytes("tags");
         input.add_map(tags);
+    }
+    if let Some(TimeRange { source, start, end }) = time_range {
+        input.add_bytes("time range");
+        input.add_bytes(source);
+        input.add_numbers(&[*start as u64, *end as u64]);
     }
     input.0.finalize()
 }
@@ -261,7 +268,11 @@ mod tests {
         assert!(verify_manifest(&MAC_KEY, "ab", "other", &manifest).is_err());
         assert!(verify_manifest(&[8; 32], "ab", "c", &manifest).is_err());
 
-        let alterations: [fn(&mut Manifest); 8] = [
+        let alterations: [fn(&mut Manifest); 9] = [
+            |manifest| {
+                let (source, start, end) = ("a".into(), 0, 0);
+                manifest.attributes.time_range = Some(TimeRange { source, start, end });
+            },
             |manifest| manifest.recovery_epoch = 1,
             |manifest| manifest.revision = 1,
             |manifest| manifest.attachment_revision = 1,

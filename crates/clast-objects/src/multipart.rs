@@ -93,6 +93,8 @@ impl Objects {
         checksum: Option<Checksum>,
     ) -> Result<(), ObjectError> {
         validate_part_number(part_number)?;
+        let subject = crate::QuotaSubject::Part(upload, part_number);
+        let _quota_permit = self.acquire_quota(subject, content.size).await?;
         let chunk_hashes = content.stripes.iter_chunks().map(|chunk| chunk.hash);
         let are_chunks_sections = chunk_hashes.eq(content.section_hashes.iter().copied());
         let mut part = Part {

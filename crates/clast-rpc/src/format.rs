@@ -91,13 +91,17 @@ impl FormatVersion {
     pub const SHARED_LATENCIES: Self = Self(30);
     /// The `cluster` group lists the latest corrections, and a manifest lookup returns the key's status.
     pub const CORRECTION_NOTICES: Self = Self(31);
+    /// Objects and uploads with a stated time range, and the search for them.
+    pub const TIME_RANGES: Self = Self(32);
+    /// The quotas of buckets, and the sizes of their open uploads.
+    pub const QUOTAS: Self = Self(32);
 
     /// The oldest version in which a cluster runs. A peer that does not support it is refused, so a
     /// gateway activates it without asking. Earlier versions remain only in stored data and logs.
     pub const OLDEST_RUNNING: Self = Self::V18;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::CORRECTION_NOTICES;
+    pub const LATEST: Self = Self::TIME_RANGES;
 }
 
 impl fmt::Display for FormatVersion {

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use clast_mseed::Time;
 use clast_objects::ObjectError;
 use clast_planner::Timestamp;
 use tokio::time::{sleep, timeout};
@@ -15,6 +16,15 @@ use crate::{WaveformError, Waveforms};
 /// A query waits until its time is this old. That limits how often queries write to the groups.
 const MIN_FINAL_AGE: Duration = Duration::from_secs(1);
 const FINALIZATION_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What [`parse_as_of`] accepts.
+pub const AS_OF_SYNTAX: &str = "a past time in UTC, as YYYY-MM-DD[Thh:mm:ss]";
+
+/// Parses the parameter `asof`.
+pub fn parse_as_of(text: &str) -> Option<Timestamp> {
+    let nanoseconds = text.parse::<Time>().ok()?.0.max(0).unsigned_abs();
+    Some(Timestamp(nanoseconds / 1_000_000)).filter(|&time| time <= Timestamp::now())
+}
 
 impl Waveforms {
     /// Ensures that no further upload, correction or mark takes effect at or before `time`. It must

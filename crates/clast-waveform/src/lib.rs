@@ -16,6 +16,7 @@
 //! | `answer_length` | Limits the length of an answer after trimming and conversion |
 //! | `availability` | Lists the times that have samples |
 //! | `trees` | Builds and queries the catalog's availability trees |
+//! | `time_ranges` | Finds files of any format by the times that their uploader has stated |
 //!
 //! A file's rows are inserted with its manifest, and a search is a linearizable read of every
 //! catalog shard. Every failure after that fails the query, so no answer omits an acknowledged file.
@@ -43,6 +44,7 @@ mod report;
 mod row_dependence;
 mod search;
 mod sections;
+pub mod time_ranges;
 mod trees;
 
 use std::sync::Arc;
@@ -59,6 +61,7 @@ use tokio::sync::{Mutex, Semaphore};
 pub use self::admission::QueryPermit;
 pub use self::attachment::{derive_rows, read_directory};
 pub use self::availability::Availability;
+pub use self::finality::{AS_OF_SYNTAX, parse_as_of};
 pub use self::indexer::WaveformIndexer;
 pub use self::marks::{BUCKET_PATH_PREFIX, MarkCommand, MarkReport, format_base_path};
 pub use self::merge::{RecordRun, RecordSource, RecordStream};

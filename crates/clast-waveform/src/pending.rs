@@ -68,12 +68,12 @@ impl Waveforms {
             }
         };
         search.permit.shrink_memory(0);
-        self.wait_for_publication(changes, search).boxed().await?;
+        self.wait_for_changes(changes, search.as_of).boxed().await?;
         run_query().await
     }
 
     /// Returns the result of a listing that has started after this call.
-    async fn list_pending_changes(&self) -> Listing {
+    pub(crate) async fn list_pending_changes(&self) -> Listing {
         let call_time = Instant::now();
         let mut latest = self.pending_changes.latest.lock().await;
         if let Some((start_time, listing)) = &*latest
@@ -92,11 +92,21 @@ impl Waveforms {
 
     /// Returns false if what the shard has reported of `change` rules out an effect on `search`.
     fn may_concern(&self, change: &DatedChange, search: &Search) -> bool {
-        let DatedChange { name, time, rows } = change;
-        search.buckets.contains(&name.bucket)
-            && search.as_of.is_none_or(|as_of| *time <= as_of)
+        self.is_effective(change, &search.buckets, search.as_of)
+            && (change.rows.as_ref()).is_none_or(|rows| search.depends_on_rows(rows))
+    }
+
+    /// Returns whether `change` alters the files that `buckets` serve at the time `as_of`.
+    pub(crate) fn is_effective(
+        &self,
+        change: &DatedChange,
+        buckets: &[String],
+        as_of: Option<Timestamp>,
+    ) -> bool {
+        let DatedChange { name, time, .. } = change;
+        buckets.contains(&name.bucket)
+            && as_of.is_none_or(|as_of| *time <= as_of)
             && !self.objects.is_withdrawn(&name.bucket, &name.key)
-            && (rows.as_ref()).is_none_or(|rows| search.depends_on_rows(rows))
     }
 
     /// Returns the pending changes that can alter the answer to `search`. One with an unreadable index can.
@@ -118,17 +128,17 @@ impl Waveforms {
     }
 
     /// Waits until none of `changes` is pending. Later ones do not count, so ingest cannot starve a query.
-    async fn wait_for_publication(
+    pub(crate) async fn wait_for_changes(
         &self,
         mut changes: Vec<DatedChange>,
-        search: &Search,
+        as_of: Option<Timestamp>,
     ) -> Result<(), WaveformError> {
         let (start_time, now) = (Instant::now(), Timestamp::now());
         changes.sort_by_key(|change| change.time);
         while let Some(DatedChange { name, time, .. }) = changes.first() {
             let max_wait = MAX_CHANGE_AGE.saturating_sub(now.saturating_duration_since(*time));
             if start_time.elapsed() > max_wait.max(MIN_WAIT) {
-                let (subject, alternative) = match search.as_of {
+                let (subject, alternative) = match as_of {
                     Some(_) => ("asof", "choose an earlier time"),
                     None => ("the answer", "set asof to a time before that change"),
                 };

@@ -47,6 +47,8 @@ enum Command {
     Get(files::GetArguments),
     /// List the files under a prefix
     Ls(files::ListArguments),
+    /// List the files whose stated time range overlaps a window
+    Find(files::FindArguments),
     /// Show a file's size, hashes and volumes
     Stat(files::StatArguments),
     /// Check that a stored file is readable and has the content of a local file
@@ -115,6 +117,7 @@ fn run_command() -> anyhow::Result<()> {
         Command::Put(arguments) => run_async(arguments.run()),
         Command::Get(arguments) => run_async(arguments.run()),
         Command::Ls(arguments) => run_async(arguments.run()),
+        Command::Find(arguments) => run_async(arguments.run()),
         Command::Stat(arguments) => run_async(arguments.run()),
         Command::Verify(arguments) => run_async(arguments.run()),
         Command::Withdraw(arguments) => run_async(arguments.run()),

@@ -14,6 +14,7 @@ mod objects;
 mod request;
 pub(crate) mod response;
 pub(crate) mod status;
+mod time_ranges;
 mod usage;
 mod volumes;
 mod waveforms;
@@ -45,6 +46,7 @@ async fn route_request(request: &AdminRequest<'_>, fdsn: &FdsnServices) -> S3Res
         ("GET", ["loss"]) => objects::inspect_block(request).await,
         ("POST", ["restoration"]) => objects::restore_page(request).await,
         ("GET", ["stat"]) => objects::describe_object(request).await,
+        ("GET", [time_ranges::RESOURCE]) => time_ranges::find_files(request).await,
         ("GET", ["waveforms"]) => waveforms::select_records(request, fdsn, None).await,
         ("GET", ["waveforms", "buckets", bucket]) => {
             waveforms::select_records(request, fdsn, Some(bucket)).await
@@ -79,6 +81,7 @@ async fn route_administrator_request(request: &AdminRequest<'_>) -> S3Result<Htt
     match (request.method(), &request.split_path()[..]) {
         ("POST", ["buckets", "anonymous-read"]) => access::set_anonymous_read(request).await,
         ("GET", ["buckets", "anonymous-read"]) => access::get_anonymous_read(request).await,
+        ("POST", ["buckets", "quota"]) => usage::set_quota(request).await,
         ("POST", ["buckets", "waveforms"]) => waveforms::set_mark(request).await,
         ("POST", ["certificates", "revoke"]) => access::revoke_certificates(request).await,
         ("GET", ["keys"]) => access::list_keys(request).await,
@@ -147,6 +150,16 @@ impl AdminApi {
 impl S3Route for AdminApi {
     fn is_match(&self, _: &Method, uri: &Uri, _: &HeaderMap, _: &mut Extensions) -> bool {
         uri.path().starts_with(PATH_PREFIX)
+    }
+
+    async fn check_access(&self, request: &mut S3Request<Body>) -> S3Result<()> {
+        let resource = request.uri.path().strip_prefix(PATH_PREFIX);
+        let may_be_public =
+            request.method == Method::GET && resource == Some(time_ranges::RESOURCE);
+        if request.credentials.is_none() && !may_be_public {
+            return Err(s3_error!(AccessDenied, "Signature is required"));
+        }
+        Ok(())
     }
 
     async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {

@@ -94,6 +94,22 @@ impl<'a> AdminRequest<'a> {
             .ok_or_else(|| s3_error!(InvalidArgument, "the query parameter {name} is missing"))
     }
 
+    /// Fails if the request has several values of a query parameter.
+    pub fn reject_repeated_parameters(&self) -> S3Result<()> {
+        let mut names = BTreeSet::new();
+        match parse_parameters(&self.signed.uri).find(|(name, _)| !names.insert(name.clone())) {
+            Some((name, _)) => Err(s3_error!(
+                InvalidArgument,
+                "the query parameter {name:?} is repeated"
+            )),
+            None => Ok(()),
+        }
+    }
+
+    pub fn is_signed(&self) -> bool {
+        self.signed.credentials.is_some()
+    }
+
     pub fn has_body(&self) -> bool {
         !self.signed.input.is_empty()
     }

@@ -1,5 +1,6 @@
-//! Reports on usage and on the size of buckets.
+//! Reports on usage and on the size of buckets, and their quotas.
 
+use clast_gateway::SetQuota;
 use clast_metadata::{Day, Permission};
 use clast_planner::Timestamp;
 use s3s::{HttpResponse, S3Result, s3_error};
@@ -7,6 +8,7 @@ use s3s::{HttpResponse, S3Result, s3_error};
 use super::{AdminRequest, encode_report};
 use crate::s3::auth::Requirement;
 use crate::s3::error::MapS3Error;
+use crate::s3::lookup::require_bucket;
 
 /// Sums the days from `from` to `to`. The defaults are the first day of the month of `to`, and today.
 pub(super) async fn report_usage(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
@@ -50,4 +52,11 @@ pub(super) async fn list_bucket_sizes(request: &AdminRequest<'_>) -> S3Result<Ht
             && key.allows(&report.bucket, Permission::Read)
     });
     encode_report(&reports)
+}
+
+pub(super) async fn set_quota(request: &AdminRequest<'_>) -> S3Result<HttpResponse> {
+    let command: SetQuota = request.parse_command()?;
+    require_bucket(request.gateway, &command.bucket).await?;
+    (request.gateway.buckets().set_quota(&command).await).map_s3_error()?;
+    encode_report(&command)
 }

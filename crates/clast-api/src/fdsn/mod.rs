@@ -34,7 +34,7 @@ use crate::request_id::RequestId;
 pub(crate) const PATH_PREFIX: &str = "/fdsnws/";
 
 const TEXT_TYPE: &str = "text/plain; charset=utf-8";
-const ANONYMOUS_ACCESS_KEY: &str = "(anonymous)";
+pub(crate) const ANONYMOUS_ACCESS_KEY: &str = "(anonymous)";
 
 /// A resource that takes a query.
 #[derive(Clone, Copy, PartialEq, Eq)]

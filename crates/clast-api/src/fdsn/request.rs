@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use clast_mseed::{Interval, Time};
-use clast_planner::Timestamp;
-use clast_waveform::{QueryPermit, Search, Selector};
+use clast_waveform::{AS_OF_SYNTAX, QueryPermit, Search, Selector, parse_as_of};
 use http::{Method, StatusCode, Uri};
 use http_body_util::BodyExt;
 use s3s::{Body, HttpRequest};
@@ -236,14 +235,7 @@ impl Query {
         let selectors = self
             .take_selectors(requires_times)
             .map_err(FdsnError::from_invalid)?;
-        let as_of = self.take_with(
-            "asof",
-            "a past time in UTC, as YYYY-MM-DD[Thh:mm:ss]",
-            |text| {
-                let nanoseconds = Time::from_str(text).ok()?.0.max(0).unsigned_abs();
-                Some(Timestamp(nanoseconds / 1_000_000)).filter(|&time| time <= Timestamp::now())
-            },
-        )?;
+        let as_of = self.take_with("asof", AS_OF_SYNTAX, parse_as_of)?;
         let search = Search::new(
             permit,
             selectors,

@@ -5,12 +5,13 @@ use std::time::{Duration, SystemTime};
 
 use clast_metadata::{Manifest, ObjectAttributes};
 use clast_planner::Timestamp;
+use clast_waveform::time_ranges::parse_metadata;
 use http::header::{CONTENT_TYPE, ETAG, IntoHeaderName, LAST_MODIFIED};
 use http::{HeaderMap, HeaderValue, Uri};
 use s3s::header::X_AMZ_MISSING_META;
 use s3s::{S3Result, dto, s3_error};
 
-use super::error::ErrorDetails;
+use super::error::{ErrorDetails, MapS3Error};
 use crate::query::find_parameter;
 
 pub(super) const STORED_HEADERS: [&str; 6] = [
@@ -77,6 +78,7 @@ pub(super) fn parse_attributes(
     }
     Ok(ObjectAttributes {
         headers,
+        time_range: parse_metadata(&user_metadata).map_s3_error()?,
         user_metadata,
         ..Default::default()
     })

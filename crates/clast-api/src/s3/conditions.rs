@@ -109,7 +109,9 @@ pub(super) fn check_conflict<T>(
     result: Result<T, ObjectError>,
 ) -> S3Result<T> {
     match result {
-        Err(ObjectError::Conflict) if requires_absent_key(headers) => {
+        Err(ObjectError::Conflict | ObjectError::TimeRangeConflict)
+            if requires_absent_key(headers) =>
+        {
             Err(create_precondition_error("If-None-Match"))
         }
         result => result.map_s3_error(),

@@ -89,7 +89,8 @@ pub(super) async fn copy_part(
     reject_self_copy(&source, &input.bucket, &input.key)?;
     let range = parse_source_range(input.copy_source_range.as_deref(), source.size)?;
     let upload = parse_upload_ref(&input.bucket, &input.key, &input.upload_id)?;
-    let target = PartTarget::resolve(gateway, upload, input.part_number).await?;
+    let target =
+        PartTarget::resolve(gateway, upload, input.part_number, range.end - range.start).await?;
 
     let verifier = ChecksumVerifier::new(&HeaderMap::new(), target.algorithm)?;
     let copy = gateway

@@ -19,6 +19,8 @@ pub(super) const FIELD_HEADER: &str = "clast-error-field";
 
 /// S3 has no code for a write-once conflict.
 const OBJECT_ALREADY_EXISTS: &str = "ObjectAlreadyExists";
+/// The code of Ceph's gateway. SDKs do not retry its status, 403.
+const QUOTA_EXCEEDED: &str = "QuotaExceeded";
 
 /// An error that has an S3 error code.
 pub(crate) trait ToErrorCode: Display {
@@ -42,6 +44,9 @@ impl<T, E: ToErrorCode> MapS3Error<T> for Result<T, E> {
             match error.code() {
                 code if code.as_str() == OBJECT_ALREADY_EXISTS => {
                     error.set_status_code(StatusCode::CONFLICT)
+                }
+                code if code.as_str() == QUOTA_EXCEEDED => {
+                    error.set_status_code(StatusCode::FORBIDDEN)
                 }
                 S3ErrorCode::Custom(_) => error.set_status_code(StatusCode::BAD_REQUEST),
                 _ => {}
@@ -145,7 +150,10 @@ impl ToErrorCode for ObjectError {
         match self {
             Self::Unavailable(_) => S3ErrorCode::ServiceUnavailable,
             Self::Overloaded => S3ErrorCode::SlowDown,
-            Self::Conflict => S3ErrorCode::Custom(OBJECT_ALREADY_EXISTS.into()),
+            Self::Conflict | Self::TimeRangeConflict => {
+                S3ErrorCode::Custom(OBJECT_ALREADY_EXISTS.into())
+            }
+            Self::QuotaExceeded { .. } => S3ErrorCode::Custom(QUOTA_EXCEEDED.into()),
             Self::NoSuchUpload => S3ErrorCode::NoSuchUpload,
             Self::InvalidPartNumber { .. } => S3ErrorCode::InvalidArgument,
             Self::InvalidPart { .. } => S3ErrorCode::InvalidPart,

@@ -4,20 +4,20 @@ use std::time::SystemTime;
 
 use clast_gateway::Gateway;
 use clast_metadata::{ObjectAttributes, Part, UniqueId, Upload, UploadRef};
-use clast_objects::{ObjectError, validate_part_number};
+use clast_objects::{ObjectError, QuotaSubject, validate_part_number};
 use clast_planner::Timestamp;
 use clast_stripes::write::{Content, ContentTarget, FileId};
 use s3s::{S3Request, S3Response, S3Result, dto, s3_error};
 
 use super::attributes::parse_attributes;
-use super::body::receive_body;
+use super::body::{find_content_length, receive_body};
 use super::checksum::{self, Algorithm, BodyDigests};
 use super::error::MapS3Error;
 use super::list::{MAX_PAGE_SIZE, parse_page_size};
 use super::tagging::parse_tags;
 use super::xml_text::check_new_key;
 
-/// A valid part number of an open upload.
+/// A valid part number of an open upload, whose bucket has room for the part.
 pub(super) struct PartTarget {
     upload: UploadRef,
     number: u32,
@@ -30,10 +30,13 @@ impl PartTarget {
         gateway: &Gateway,
         upload: UploadRef,
         number: i32,
+        size: u64,
     ) -> S3Result<Self> {
         let number = parse_part_number(number)?;
         validate_part_number(number).map_s3_error()?;
         let state = gateway.objects().get_upload(&upload).await.map_s3_error()?;
+        let check = (gateway.objects()).check_quota(QuotaSubject::Part(&upload, number), size);
+        check.await.map_s3_error()?;
         let algorithm = state.checksum_algorithm.as_deref().map(Algorithm::parse);
         Ok(Self {
             upload,
@@ -101,7 +104,8 @@ pub(super) async fn upload_part(
     let body = request.input.body.take();
     let input = &request.input;
     let upload = parse_upload_ref(&input.bucket, &input.key, &input.upload_id)?;
-    let target = PartTarget::resolve(gateway, upload, input.part_number).await?;
+    let size = find_content_length(&request.headers).unwrap_or(0);
+    let target = PartTarget::resolve(gateway, upload, input.part_number, size).await?;
     let file_id = FileId::from_identity(&input.upload_id);
     let (content, digests) = receive_body(
         gateway,

@@ -45,9 +45,10 @@ impl<R: S3Route> S3Route for CustomRoutes<R> {
     /// The second service authorizes a forwarded request, which may be an anonymous read.
     async fn check_access(&self, request: &mut S3Request<Body>) -> S3Result<()> {
         let (method, uri) = (&request.method, &request.uri);
-        if request.credentials.is_none()
-            && (self.is_admin_request(method, uri, &request.headers) || is_completion(method, uri))
-        {
+        if self.is_admin_request(method, uri, &request.headers) {
+            return self.admin_route.check_access(request).await;
+        }
+        if request.credentials.is_none() && is_completion(method, uri) {
             return Err(s3_error!(AccessDenied, "Signature is required"));
         }
         Ok(())

@@ -18,6 +18,7 @@ use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 
 use super::{DiskReport, RaftGroupReport, Safety, StatusReport, StatusReporter, get_site_name};
+use crate::usage::BucketSizeReport;
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -64,6 +65,12 @@ const GROUP_METRICS: &[Definition<RaftGroupReport>] = &[
     Definition("raft_answers_queries", Gauge, "Whether a test query and all that had failed succeed", |group| group.query_error.is_none().into()),
     Definition("raft_quorum_margin", Gauge, "Voters that follow the leader, minus a majority", |group| group.quorum_margin.unwrap_or(-1) as f64),
     Definition("raft_damaged_replicas", Gauge, "Replicas that are damaged and not rebuilt yet", |group| group.damaged_replicas.len() as f64),
+];
+
+#[rustfmt::skip]
+const QUOTA_METRICS: &[Definition<BucketSizeReport>] = &[
+    Definition("bucket_quota_bytes", Gauge, "The quota of the bucket", |report| report.quota.unwrap_or(0) as f64),
+    Definition("bucket_used_bytes", Gauge, "Bytes that count toward the quota", |report| report.get_used_bytes() as f64),
 ];
 
 #[rustfmt::skip]
@@ -195,6 +202,9 @@ impl Collector for StatusReport {
             (labels, disk)
         });
         encode_families(&mut encoder, FAULT_METRICS, faults)?;
+        let buckets =
+            (self.quotas.iter()).map(|report| (vec![("bucket", report.bucket.clone())], report));
+        encode_families(&mut encoder, QUOTA_METRICS, buckets)?;
         let groups = self
             .raft_groups
             .iter()

@@ -13,6 +13,7 @@ mod moves;
 mod nodes;
 mod notices;
 mod progress;
+mod quotas;
 mod readiness;
 mod report;
 mod sites;
@@ -104,8 +105,15 @@ impl StatusReporter {
         let backfill = tokio::time::timeout(REFRESH_TIMEOUT, self.objects.describe_backfill());
         let trees = tokio::time::timeout(REFRESH_TIMEOUT, cluster.metadata.describe_trees());
         let removals = tokio::time::timeout(REFRESH_TIMEOUT, cluster.metadata.list_removals());
-        let ((refreshed, faulty_disks), groups, backfill, removals, trees) =
-            tokio::join!(refresh, check_groups(cluster), backfill, removals, trees);
+        let quotas = tokio::time::timeout(REFRESH_TIMEOUT, self.accounting.buckets.list_quotas());
+        let ((refreshed, faulty_disks), groups, backfill, removals, trees, quotas) = tokio::join!(
+            refresh,
+            check_groups(cluster),
+            backfill,
+            removals,
+            trees,
+            quotas
+        );
         let removals = removals.ok().and_then(Result::ok).unwrap_or_default();
         let is_current = matches!(refreshed, Ok(Ok(_)));
         let (reporter, activity) = (self.clone(), self.list_activity());
@@ -117,7 +125,7 @@ impl StatusReporter {
             .err()
             .map(|error| error.to_string())
             .or_else(|| groups.iter().find_map(GroupCheck::describe_write_refusal));
-        run_blocking(move || StatusReport {
+        let mut report = run_blocking(move || StatusReport {
             traffic,
             space: Some(reporter.accounting.space.describe_space()),
             backfill: backfill.ok().flatten(),
@@ -125,7 +133,10 @@ impl StatusReporter {
             availability_trees: trees.ok().and_then(Result::ok),
             ..reporter.describe_cluster(is_current, groups, faulty_disks, write_error, &activity)
         })
-        .await
+        .await;
+        report.quotas = quotas.ok().and_then(Result::ok).unwrap_or_default();
+        (report.notices).extend(quotas::describe_full_buckets(&report.quotas));
+        report
     }
 
     /// Returns the recent read and repair rates, oldest first.
@@ -179,6 +190,7 @@ impl StatusReporter {
             etag: manifest.etag.clone(),
             user_metadata: manifest.attributes.user_metadata.clone(),
             tags: manifest.attributes.tags.clone(),
+            time_range: manifest.attributes.time_range.clone(),
             created_at: humantime::format_rfc3339_millis(manifest.created_at.into()).to_string(),
             profile: self.cluster.profile,
         }
@@ -267,6 +279,7 @@ impl StatusReporter {
             backfill: None,
             availability_trees: None,
             space: None,
+            quotas: Vec::new(),
             recent_findings: findings.rev().take(MAX_FINDING_COUNT).collect(),
             damaged_volume_count: damaged_volumes.count(),
             max_unavailable_slot_count: unavailable_counts.into_iter().max().unwrap_or(0),

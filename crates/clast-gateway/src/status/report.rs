@@ -15,7 +15,7 @@ use super::{
     DiskReport, DrainReport, DurabilityReport, JoinReport, LOST_HISTORY_KIND, Notice,
     RaftGroupReport, RemovalReport, RepairProgress, SiteReport, TrafficReport, Verdict,
 };
-use crate::usage::SpaceReport;
+use crate::usage::{BucketSizeReport, SpaceReport};
 
 /// The state of the whole cluster.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -73,6 +73,9 @@ pub struct StatusReport {
     /// Used space and its growth, unless the gateway is starting.
     #[serde(default)]
     pub space: Option<SpaceReport>,
+    /// The buckets that have a quota, if every shard has answered.
+    #[serde(default)]
+    pub quotas: Vec<BucketSizeReport>,
     /// The progress of the scrub.
     pub scrub: ScrubReport,
     /// The progress of the backfill, if its format is active and every shard has answered.
@@ -355,6 +358,9 @@ pub struct StatReport {
     /// The S3 object tags.
     #[serde(default)]
     pub tags: std::collections::BTreeMap<String, String>,
+    /// What `user_metadata` states for searches by time.
+    #[serde(default)]
+    pub time_range: Option<clast_metadata::TimeRange>,
     /// The creation time in RFC 3339 format.
     pub created_at: String,
     /// The code parameters.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 const COUNT_STEP_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The objects of one bucket.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BucketSizeReport {
     /// The name of the bucket.
     pub bucket: String,
@@ -23,6 +23,25 @@ pub struct BucketSizeReport {
     pub totals: BucketTotals,
     /// False while the keys of earlier formats are being counted. `totals` is then a lower bound.
     pub is_complete: bool,
+    /// The bytes of its open multipart uploads, and of the keys that are being published.
+    #[serde(default)]
+    pub unfinished_size: u64,
+    /// The limit of `size` plus `unfinished_size`.
+    #[serde(default)]
+    pub quota: Option<u64>,
+}
+
+impl BucketSizeReport {
+    /// Returns the bytes that count toward the quota.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.totals.size.saturating_add(self.unfinished_size)
+    }
+
+    /// Returns the used share of the quota, rounded down, if the bucket has one.
+    pub fn compute_quota_percent(&self) -> Option<u64> {
+        let percent = (100 * u128::from(self.get_used_bytes())).checked_div(self.quota?.into());
+        Some(percent.unwrap_or(100) as u64)
+    }
 }
 
 /// Reads and completes the bucket totals of the catalog shards.
@@ -51,32 +70,35 @@ impl BucketCounter {
             (shards.iter())
                 .filter_map(|shard| shard.buckets.get(&bucket.name))
                 .for_each(|&shard_totals| totals.add_totals(shard_totals));
+            let unfinished_sizes =
+                (shards.iter()).filter_map(|shard| shard.unfinished_sizes.get(&bucket.name));
             BucketSizeReport {
                 bucket: bucket.name.clone(),
                 totals,
                 is_complete,
+                unfinished_size: unfinished_sizes.sum(),
+                quota: bucket.quota,
             }
         });
         Ok(reports.collect())
     }
 
+    /// Reports the buckets that have a quota. Without any, it reads nothing.
+    pub(crate) async fn list_quotas(&self) -> Result<Vec<BucketSizeReport>, MetadataError> {
+        if (self.cluster.get_view().buckets()).all(|bucket| bucket.quota.is_none()) {
+            return Ok(Vec::new());
+        }
+        let mut reports = self.list_sizes().await?;
+        reports.retain(|report| report.quota.is_some());
+        Ok(reports)
+    }
+
     /// Returns the totals of each shard, and whether all are complete.
     async fn read_shards(&self) -> Result<(Vec<ShardTotals>, bool), MetadataError> {
-        let shards = 0..self.metadata.raft().get_catalog_shard_count();
-        let shards = try_join_all(shards.map(|shard| self.read_shard(shard))).await?;
+        let shards = self.metadata.list_totals(None).await?;
         let is_complete = shards.iter().all(|shard| shard.cursor == TotalsCursor::End);
         self.is_complete.store(is_complete, Ordering::Relaxed);
         Ok((shards, is_complete))
-    }
-
-    /// Takes the first step of the count if necessary, which completes a small shard.
-    async fn read_shard(&self, shard: u32) -> Result<ShardTotals, MetadataError> {
-        let totals = self.metadata.get_totals(shard).await?;
-        if totals.cursor != TotalsCursor::Start {
-            return Ok(totals);
-        }
-        self.metadata.advance_totals(shard, totals.cursor).await?;
-        self.metadata.get_totals(shard).await
     }
 
     /// Completes the totals of the shards that rendezvous hashing assigns to `gateway`.

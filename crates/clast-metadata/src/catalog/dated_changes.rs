@@ -14,12 +14,12 @@ use super::schema::{MANIFESTS, PENDING_CHANGES};
 use super::secondary::get_exclusion;
 use crate::error::Outcome;
 use crate::request::Query;
-use crate::{FileName, MAX_PAGE_LENGTH, SecondaryRow};
+use crate::{FileName, MAX_PAGE_LENGTH, SecondaryRow, TimeRange};
 
 /// The most rows in one response.
 const MAX_ROW_COUNT: usize = MAX_PAGE_LENGTH;
 
-/// A pending upload with secondary rows, or a pending correction that hides or shows the rows of its key.
+/// A pending upload with secondary rows or a time range, or a pending correction that hides or shows the rows of its key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatedChange {
     /// The bucket and key.
@@ -28,16 +28,22 @@ pub struct DatedChange {
     pub time: Timestamp,
     /// The rows of an upload, if the response has room for them. Only its index lists those of a corrected key.
     pub rows: Option<Vec<SecondaryRow>>,
+    /// The stated time range of the key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_range: Option<TimeRange>,
 }
 
 /// Returns `None` for a revision, a withdrawal and any other `change` that has no effect from a time on.
 fn describe_change(view: &ReadView, change: PendingChange) -> Outcome<Option<DatedChange>> {
     let name = change.manifest.get_name();
+    let time_range = change.manifest.attributes.time_range.clone();
     if !MANIFESTS.contains(view, &name)? {
-        return Ok((!change.secondary_rows.is_empty()).then_some(DatedChange {
+        let is_searchable = change.manifest.is_searchable(&change.secondary_rows);
+        return Ok(is_searchable.then_some(DatedChange {
             name,
             time: change.manifest.created_at,
             rows: Some(change.secondary_rows),
+            time_range,
         }));
     }
     let published = get_exclusion(view, &name.bucket, &name.key)?;
@@ -47,6 +53,7 @@ fn describe_change(view: &ReadView, change: PendingChange) -> Outcome<Option<Dat
         name,
         time: (change.exclusion.history.last()).map_or(Timestamp(0), |correction| correction.time),
         rows: None,
+        time_range,
     }))
 }
 

@@ -13,6 +13,7 @@ use super::schema::{ATTACHMENT_REVISIONS, MANIFESTS, SUMMARIES};
 use super::secondary::insert_rows;
 use super::staging::check_not_staged;
 use super::superseded::find_refused;
+use super::time_ranges::index_time_range;
 use super::totals::update_totals;
 use super::volume_files::index_volumes;
 use crate::error::{Outcome, ensure_argument};
@@ -69,6 +70,7 @@ pub(super) fn store_manifest(
     };
     index_volumes(transaction, previous.as_ref(), manifest)?;
     update_totals(transaction, previous.as_ref(), manifest)?;
+    index_time_range(transaction, previous.as_ref(), manifest)?;
     MANIFESTS.put(transaction, name, manifest)?;
     SUMMARIES.put(transaction, name, &summary)?;
     insert_rows(transaction, manifest, rows)?;

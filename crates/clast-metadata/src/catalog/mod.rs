@@ -25,8 +25,10 @@ pub(crate) mod selector_set;
 pub(crate) mod staging;
 pub(crate) mod stripe;
 pub(crate) mod superseded;
+pub(crate) mod time_ranges;
 pub(crate) mod totals;
 pub(crate) mod types;
+mod unfinished;
 pub(crate) mod unindexed;
 pub(crate) mod uploads;
 pub(crate) mod usage;
@@ -58,6 +60,7 @@ use superseded::{
     AddReplacementChunks, FenceChunks, FindChunkReferences, FindReplacementChunks,
     ListReplacementChunks, ListSupersededChunks, ResolveSupersededChunks,
 };
+use time_ranges::FindTimeRanges;
 use totals::{AdvanceTotals, GetTotals};
 use types::ManifestInsert;
 use unindexed::ListUnindexedKeys;
@@ -125,6 +128,7 @@ crate::request::define_machine! {
         ListObjects,
         FindSecondaryRows,
         FindRowsByTime,
+        FindTimeRanges,
         GetIndexProgress,
         ListQueuedRows,
         FindAvailability,

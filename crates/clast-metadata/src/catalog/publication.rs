@@ -279,7 +279,7 @@ impl Command for ReserveKey {
         if manifest.recovery_epoch < recovery_epoch {
             return Ok(Reservation::StaleRecoveryEpoch(recovery_epoch));
         }
-        if !insert.secondary_rows.is_empty() {
+        if manifest.is_searchable(&insert.secondary_rows) {
             check_not_final(transaction, manifest.created_at)?;
         }
         let refused = find_refused(transaction, manifest)?;

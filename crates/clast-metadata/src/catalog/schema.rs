@@ -10,6 +10,7 @@ use super::backfill::{BackfillCursor, BackfillProgress};
 use super::derived::IndexProgress;
 use super::publication::{CopyChunks, PendingChange};
 use super::superseded::SupersededChunk;
+use super::time_ranges::RangeRow;
 use super::totals::{BucketTotals, TotalsCursor};
 use super::usage::{DailyUsage, GatewayRates, SpaceSample};
 use super::volume_files::FileName;
@@ -102,6 +103,14 @@ pub(super) const REPLACED_KEYS: Table<()> = Table::new(85);
 pub(super) const AVAILABILITY_PREFIX: u8 = 84;
 /// The keys of all tables of the availability trees, which start with their generation.
 pub(super) const AVAILABILITY_ROWS: Table<()> = Table::new(AVAILABILITY_PREFIX);
+/// The stated time ranges by bucket, level, start and object key.
+pub(super) const RANGES_BY_TIME: Table<RangeRow> = Table::new(110);
+/// The same rows by bucket, source, level, start and object key.
+pub(super) const RANGES_BY_SOURCE: Table<RangeRow> = Table::new(111);
+/// The total size of the current parts, by open upload.
+pub(super) const UPLOAD_SIZES: Table<u64> = Table::new(112);
+/// The sum of [`UPLOAD_SIZES`], by bucket.
+pub(super) const BUCKET_PART_SIZES: Table<u64> = Table::new(113);
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum ClosedUpload {

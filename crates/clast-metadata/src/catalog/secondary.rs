@@ -91,9 +91,18 @@ impl ObjectRow {
     }
 
     pub(super) fn get_level(&self) -> u8 {
-        let length = self.row.interval.end().abs_diff(*self.row.interval.start());
-        (u64::BITS - length.leading_zeros()).div_ceil(2) as u8
+        compute_level(&self.row.interval)
     }
+}
+
+pub(super) fn compute_level(interval: &RangeInclusive<i64>) -> u8 {
+    let length = interval.end().abs_diff(*interval.start());
+    (u64::BITS - length.leading_zeros()).div_ceil(2) as u8
+}
+
+/// Returns a lower bound of the start of the intervals of `level` that overlap `interval`.
+pub(super) fn compute_min_start(interval: &RangeInclusive<i64>, level: u8) -> i64 {
+    (interval.start()).saturating_sub_unsigned(4_u64.saturating_pow(level.into()))
 }
 
 impl Key for [&str] {
@@ -252,11 +261,7 @@ impl<'a> Scan<'a> {
         if let Some(key) = self.filter.find_seek(path) {
             return Step::Seek(key);
         }
-        let get_min_start = |level: u8| {
-            self.interval
-                .start()
-                .saturating_sub_unsigned(4_u64.saturating_pow(level.into()))
-        };
+        let get_min_start = |level| compute_min_start(self.interval, level);
         let seek_to_level =
             |level| Step::Seek(Some((path, (level, get_min_start(level))).to_key_bytes()));
         let (level, interval) = (row.get_level(), &row.row.interval);

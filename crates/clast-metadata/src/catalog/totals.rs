@@ -12,6 +12,7 @@ use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::schema::{BUCKET_TOTALS, SUMMARIES, TOTALS_CURSOR};
+use super::unfinished::load_unfinished_sizes;
 use crate::Manifest;
 use crate::error::Outcome;
 use crate::request::{Command, Query};
@@ -130,21 +131,27 @@ pub struct ShardTotals {
     pub cursor: TotalsCursor,
     /// By bucket name.
     pub buckets: BTreeMap<String, BucketTotals>,
+    /// The bytes in open uploads and in keys that are not published yet, by bucket name.
+    #[serde(default)]
+    pub unfinished_sizes: BTreeMap<String, u64>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetTotals {}
+pub(crate) struct GetTotals {
+    /// The only bucket that the caller needs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bucket: Option<String>,
+}
 
 impl Query for GetTotals {
     type Response = ShardTotals;
 
     fn execute(self, view: &ReadView, _: &Identity) -> Outcome<ShardTotals> {
-        let entries = BUCKET_TOTALS.scan_entries(view, ())?.map(|entry| {
-            entry.map(|(table_key, totals)| (decode_leading_string(&table_key), totals))
-        });
+        let bucket = self.bucket.as_deref();
         Ok(ShardTotals {
             cursor: load_cursor(view)?,
-            buckets: entries.collect::<Outcome<_>>()?,
+            buckets: BUCKET_TOTALS.load_by_name(view, bucket)?,
+            unfinished_sizes: load_unfinished_sizes(view, bucket)?,
         })
     }
 }

@@ -42,6 +42,20 @@ pub struct ObjectAttributes {
     /// The S3 object tags.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub tags: BTreeMap<String, String>,
+    /// What `user_metadata` states for searches by time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_range: Option<TimeRange>,
+}
+
+/// The origin and the times of an object's data, according to its uploader.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeRange {
+    /// The name of what recorded the data.
+    pub source: String,
+    /// The first time, in nanoseconds since 1970.
+    pub start: i64,
+    /// The last time.
+    pub end: i64,
 }
 
 /// Derived data that is stored beside an object, such as a time index.
@@ -113,6 +127,11 @@ impl Manifest {
     /// Returns the bucket and key.
     pub fn get_name(&self) -> FileName {
         FileName::new(&self.bucket, &self.key)
+    }
+
+    /// Returns whether a search by time can find the object, whose secondary rows are `rows`.
+    pub fn is_searchable(&self, rows: &[SecondaryRow]) -> bool {
+        !rows.is_empty() || self.attributes.time_range.is_some()
     }
 
     /// Iterates over the chunks of the content and then of the attachments.

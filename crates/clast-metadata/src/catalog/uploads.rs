@@ -26,6 +26,7 @@ use super::schema::{
     UPLOAD_CHUNK_COUNTS,
 };
 use super::staging::{add_references, is_fenced, remove_references};
+use super::unfinished::{count_part, uncount_upload};
 use crate::error::{Outcome, ensure_argument};
 use crate::request::{Command, Query};
 use crate::versioned::Versioned;
@@ -71,6 +72,7 @@ pub(super) fn close_upload(
     for decision in PART_HISTORY.scan_all(transaction, upload)? {
         PART_HISTORY.delete(transaction, (upload, decision.id))?;
     }
+    uncount_upload(transaction, upload)?;
     UPLOAD_CHUNK_COUNTS.delete(transaction, upload)?;
     OPEN_UPLOADS.delete(transaction, upload)?;
     CLOSED_UPLOADS.put(transaction, upload, state)?;
@@ -166,6 +168,7 @@ fn store_part(transaction: &mut Transaction, upload: &UploadRef, part: &Part) ->
         return Ok(false);
     }
     UPLOAD_CHUNK_COUNTS.put(transaction, upload, &chunk_count)?;
+    count_part(transaction, upload, replaced.as_ref(), part)?;
     PARTS.put(transaction, (upload, part.number), part)?;
     if let Some(replaced) = &replaced {
         remove_references(transaction, replaced)?;

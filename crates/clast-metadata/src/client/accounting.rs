@@ -2,6 +2,8 @@
 
 use std::ops::RangeInclusive;
 
+use futures::future::try_join_all;
+
 use super::{MetadataClient, Result, Transport};
 use crate::catalog::totals::{AdvanceTotals, GetTotals};
 use crate::catalog::usage::{ListUsage, USAGE_PAGE_LENGTH};
@@ -46,7 +48,34 @@ impl<T: Transport> MetadataClient<T> {
 
     /// Returns the bucket totals of `shard`.
     pub async fn get_totals(&self, shard: u32) -> Result<ShardTotals> {
-        self.query_shard(shard, GetTotals {}).await
+        self.query_shard(shard, GetTotals { bucket: None }).await
+    }
+
+    /// Returns the totals of every shard, for `bucket` or else for all buckets. Takes the first step of a
+    /// count if necessary, which completes a small shard.
+    pub async fn list_totals(&self, bucket: Option<&str>) -> Result<Vec<ShardTotals>> {
+        let read_shard = |shard| async move {
+            let build_query = || GetTotals {
+                bucket: bucket.map(str::to_owned),
+            };
+            let totals = self.query_shard(shard, build_query()).await?;
+            if totals.cursor != TotalsCursor::Start {
+                return Ok(totals);
+            }
+            self.advance_totals(shard, totals.cursor).await?;
+            self.query_shard(shard, build_query()).await
+        };
+        try_join_all((0..self.transport.get_catalog_shard_count()).map(read_shard)).await
+    }
+
+    /// Returns the bytes that count toward the quota of `bucket`.
+    pub async fn get_bucket_usage(&self, bucket: &str) -> Result<u64> {
+        let shards = self.list_totals(Some(bucket)).await?;
+        let sizes = shards.iter().flat_map(|shard| {
+            let published_size = shard.buckets.get(bucket).map(|totals| totals.size);
+            [published_size, shard.unfinished_sizes.get(bucket).copied()]
+        });
+        Ok(sizes.flatten().fold(0, u64::saturating_add))
     }
 
     /// Adds more keys to the totals of `shard` if its cursor is `expected`, and returns its cursor.

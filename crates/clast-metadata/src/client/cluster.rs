@@ -10,7 +10,7 @@ use clast_raft::GroupId;
 use super::{MetadataClient, Result, Transport, decode_response, encode_request};
 use crate::cluster::access::{
     CreateAccessKey, CreateBucket, GetBucket, ResumeAccessKey, RevokeAccessKey, SetAnonymousRead,
-    UpdateAccessKeys,
+    SetQuota, UpdateAccessKeys,
 };
 use crate::cluster::changes::{ChangePage, ListChanges};
 use crate::cluster::gateways::{AnnounceGatewayStop, ExpireLease, RegisterGateway, RenewLease};
@@ -232,6 +232,16 @@ impl<T: Transport> MetadataClient<T> {
             revision,
             anonymous_grant,
             public_from,
+        })
+        .await
+    }
+
+    /// Sets or clears [`Bucket::quota`].
+    pub async fn set_quota(&self, bucket: &str, quota: Option<u64>) -> Result<()> {
+        self.update_bucket(bucket, |Bucket { name, revision, .. }| SetQuota {
+            name,
+            revision,
+            quota,
         })
         .await
     }

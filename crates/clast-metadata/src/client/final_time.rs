@@ -64,6 +64,7 @@ impl<T: Transport> MetadataClient<T> {
                 name,
                 time: Timestamp(0),
                 rows: None,
+                time_range: None,
             })))
         };
         let shards = 0..self.transport.get_catalog_shard_count();

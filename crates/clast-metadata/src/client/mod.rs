@@ -19,6 +19,7 @@ mod search_batch;
 mod secondary;
 mod staging;
 mod superseded;
+mod time_ranges;
 mod tree_report;
 mod unsettled_epochs;
 mod volumes;

@@ -112,6 +112,7 @@ impl Command for CreateBucket {
             revision: 1,
             waveform_mark: choose_initial_mark(transaction)?,
             mark_change_times: Vec::new(),
+            quota: None,
         };
         store_bucket(transaction, &bucket)?;
         Ok(bucket)
@@ -154,6 +155,27 @@ impl Command for SetAnonymousRead {
         update_bucket(transaction, &self.name, self.revision, |bucket| {
             bucket.anonymous_grant = self.anonymous_grant;
             bucket.public_from = self.public_from;
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SetQuota {
+    pub name: String,
+    pub revision: u64,
+    pub quota: Option<u64>,
+}
+
+impl Command for SetQuota {
+    type Response = ();
+
+    fn get_required_format(&self) -> FormatVersion {
+        FormatVersion::QUOTAS
+    }
+
+    fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<()> {
+        update_bucket(transaction, &self.name, self.revision, |bucket| {
+            bucket.quota = self.quota
         })
     }
 }

@@ -39,7 +39,7 @@ pub(crate) mod withdrawals;
 
 use access::{
     CreateAccessKey, CreateBucket, GetBucket, ResumeAccessKey, RevokeAccessKey, SetAnonymousRead,
-    SuspendAccess, UpdateAccessKeys,
+    SetQuota, SuspendAccess, UpdateAccessKeys,
 };
 use changes::ListChanges;
 use checkpoints::{DeleteCheckpoint, ListCheckpoints, RecordCheckpoint};
@@ -135,6 +135,7 @@ crate::request::define_machine! {
         CreateBucket,
         SetAnonymousRead,
         SetWaveformMark,
+        SetQuota,
         RaiseFinalTime,
         CreateAccessKey,
         UpdateAccessKeys,

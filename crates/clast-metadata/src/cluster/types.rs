@@ -248,6 +248,9 @@ pub struct Bucket {
     /// The ascending times at which the bucket began or ceased to be served there, since format 17.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mark_change_times: Vec<Timestamp>,
+    /// The most bytes that its objects and open uploads may have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quota: Option<u64>,
 }
 
 /// A level of access to a bucket. A higher level includes the lower.

@@ -17,6 +17,7 @@ mod retained_files;
 mod secondary;
 mod staging;
 mod stripes;
+mod time_ranges;
 mod transport;
 mod uploads;
 mod volumes;

@@ -7,6 +7,7 @@ mod fenced_ranges;
 mod final_time;
 mod positions;
 mod restored_keys;
+mod usage;
 
 use std::sync::Mutex;
 

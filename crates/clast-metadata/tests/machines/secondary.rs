@@ -13,7 +13,7 @@ use crate::fixture::*;
 const NAMES: [&str; 5] = ["", "A", "AB", "B", "BA"];
 const PATTERNS: [&str; 10] = ["", "A", "AB", "BA", "C", "*", "*", "A*", "?B", "B?"];
 
-fn generate_interval(rng: &mut StdRng) -> std::ops::RangeInclusive<i64> {
+pub fn generate_interval(rng: &mut StdRng) -> std::ops::RangeInclusive<i64> {
     let start = rng.random::<i64>() >> rng.random_range(0..64);
     start..=start.saturating_add_unsigned(rng.random::<u64>() >> rng.random_range(0..64))
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use clast_codec::Hash;
 use clast_metadata::{
     Attachment, ChunkRef, ListRequest, MAX_PAGE_LENGTH, Manifest, ManifestInsert, MetadataClient,
-    ObjectAttributes, RowSelector, SecondaryRow, StripeList,
+    ObjectAttributes, RowSelector, SecondaryRow, StripeList, TimeRange,
 };
 use clast_planner::{ChunkAddress, Timestamp, VolumeId, WriteEpoch};
 use rand::rngs::SmallRng;
@@ -138,6 +138,8 @@ pub enum Content {
     Chunks,
     /// No chunks and constant hashes, so that more files fit on a disk. Time queries read only their rows.
     Empty,
+    /// The same, with a stated time range instead of the rows.
+    TimeRange,
 }
 
 impl Content {
@@ -145,6 +147,16 @@ impl Content {
         let insert = build_insert(BUCKET, index);
         match self {
             Self::Chunks => insert,
+            Self::TimeRange => {
+                let (mut insert, start) = (Self::Empty.build_insert(index), get_start_time(index));
+                insert.secondary_rows.clear();
+                insert.manifest.attributes.time_range = Some(TimeRange {
+                    source: format_station(index),
+                    start,
+                    end: start + FILE_DURATION_NS - SAMPLE_PERIOD_NS,
+                });
+                insert
+            }
             Self::Empty => ManifestInsert {
                 manifest: Manifest {
                     size: 0,

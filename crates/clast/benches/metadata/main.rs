@@ -18,6 +18,7 @@ mod measurement;
 mod memory;
 mod replacement;
 mod time_queries;
+mod time_ranges;
 mod volumes;
 
 use std::path::PathBuf;
@@ -61,6 +62,9 @@ struct Options {
     /// A run with the same options continues with what an earlier one has left there
     #[arg(long, value_name = "DIR")]
     time_queries: Option<PathBuf>,
+    /// Like --time-queries, for stated time ranges. The directory must be new
+    #[arg(long, value_name = "DIR", conflicts_with = "time_queries")]
+    time_ranges: Option<PathBuf>,
     /// Round-trip time between sites for those queries, in milliseconds
     #[arg(long, default_value_t = 30)]
     round_trip_ms: u64,
@@ -122,6 +126,9 @@ fn main() -> anyhow::Result<()> {
         .on_thread_park(memory::trim_thread_heap)
         .build()?;
     runtime.spawn(memory::trim_periodically());
+    if let Some(directory) = &options.time_ranges {
+        return runtime.block_on(time_ranges::measure_time_ranges(&options, directory));
+    }
     match (&options.gateway, &options.time_queries) {
         (Some(options), _) => runtime.block_on(gateway::measure_gateway(options)),
         (None, Some(directory)) => {

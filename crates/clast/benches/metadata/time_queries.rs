@@ -35,10 +35,10 @@ const REPETITION_COUNT: u32 = 7;
 const PROGRESS_FILE: &str = "loaded-stations";
 const STATIONS_PER_STEP: u64 = 100;
 
-type Client = MetadataClient<LocalShards>;
+pub type Client = MetadataClient<LocalShards>;
 
 /// Prints the latency of `operation`, and the CPU time of all nodes and the client for one run.
-async fn measure_query(
+pub async fn measure_query(
     name: &str,
     operation: impl AsyncFn() -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
@@ -242,7 +242,7 @@ async fn load_stations(client: &Client, options: &Options, directory: &Path) -> 
 }
 
 /// Prints the duration and the CPU time of `step`, and then the size of the tables in `directory`.
-async fn measure_step(
+pub async fn measure_step(
     name: &str,
     directory: &Path,
     step: impl Future<Output = anyhow::Result<()>>,

@@ -142,7 +142,8 @@ async fn compare_file(
         File::open(&file.path).with_context(|| format!("cannot read {:?}", file.path))?;
         return Ok((FileState::Absent, None));
     }
-    if !has_same_content(&file.path, &url.fetch_stat(client).await?).await? {
+    let stat = url.fetch_stat(client).await?;
+    if !file.accepts_range(&stat.time_range) || !has_same_content(&file.path, &stat).await? {
         return Ok((FileState::Different, None));
     }
     if scope == ComparisonScope::ContentHash {

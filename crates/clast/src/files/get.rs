@@ -159,6 +159,7 @@ impl GetArguments {
             self.destination.clone()
         };
         Ok(FileTransfer {
+            stated_range: None,
             path,
             url: self.source.clone(),
             range,
@@ -186,6 +187,7 @@ impl GetArguments {
                     .strip_prefix(&prefix.key)
                     .context("the listing has a key outside the prefix")?;
                 Ok(FileTransfer {
+                    stated_range: None,
                     path: join_key(&self.destination, relative_key)?,
                     url: prefix.join(relative_key),
                     range: 0..entry.size,

@@ -125,6 +125,7 @@ fn plan_file(
     Ok(FileTransfer {
         url,
         range: 0..size,
+        stated_range: None,
         path: entry.into_path(),
     })
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use clap::Args;
-use clast_client::Client;
+use clast_client::{Client, UploadAttributes};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::comparison::{ComparisonScope, FileState, compare_files};
@@ -15,6 +15,7 @@ use super::corrections::supersede_file;
 use super::durability::{BatchInspector, ensure_durability};
 use super::local::SelectionArguments;
 use super::source_file::SourceFile;
+use super::time_ranges::TimeRangeArguments;
 use super::transfer::{FileTransfer, Outcome, TransferArguments, TransferContext};
 use super::versions::plan_version;
 use crate::object_url::ObjectUrl;
@@ -24,6 +25,7 @@ const MAX_PART_COUNT: u64 = 10_000;
 /// A full stripe of the default profile with a grid.
 const MIN_PART_SIZE: u64 = 64 << 20;
 const CONFLICT_MESSAGE: &str = "the key holds other content, and keys are write-once";
+const RANGE_CONFLICT_MESSAGE: &str = "the key holds this content with another time range or none; add --supersede to store a new version";
 
 #[derive(Args)]
 pub struct PutArguments {
@@ -43,12 +45,15 @@ pub struct PutArguments {
     selection: SelectionArguments,
     #[command(flatten)]
     transfer: TransferArguments,
+    #[command(flatten)]
+    time_ranges: TimeRangeArguments,
 }
 
 impl PutArguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let client = self.transfer.report.connection.create_client()?;
-        let entries = self.selection.list_files(&self.source, &self.destination)?;
+        let mut entries = self.selection.list_files(&self.source, &self.destination)?;
+        (self.time_ranges).assign_ranges(&self.source, entries.iter_mut().flatten())?;
         if self.dry_run {
             let (scope, states) = (
                 ComparisonScope::ContentHash,
@@ -84,6 +89,10 @@ impl PutArguments {
                     stored.content_hash,
                 );
                 ensure!(comparison.await?, CONFLICT_MESSAGE);
+                ensure!(
+                    file.accepts_range(&stored.time_range),
+                    RANGE_CONFLICT_MESSAGE
+                );
                 if !stored.has_time_index {
                     return Ok(Outcome::Skipped);
                 }
@@ -121,6 +130,10 @@ async fn check_stored_file(
         has_same_content(&transfer.path, &stat).await?,
         CONFLICT_MESSAGE
     );
+    ensure!(
+        transfer.accepts_range(&stat.time_range),
+        RANGE_CONFLICT_MESSAGE
+    );
     // A skip tells the user that the file is saved, so it needs P1 as an upload does.
     ensure_durability(client, &transfer.url).await
 }
@@ -145,6 +158,7 @@ async fn store_version(
                 url: plan.url.clone(),
                 path: file.path.clone(),
                 range: file.range.clone(),
+                stated_range: file.stated_range.clone(),
             };
             upload_file(context, &version, plan.tags.as_deref()).await?
         }
@@ -163,15 +177,23 @@ async fn upload_file(
     let client = &context.client;
     let ObjectUrl { bucket, key } = &transfer.url;
     let source = SourceFile::open(&transfer.path, transfer.size())?;
+    let attributes = UploadAttributes {
+        tags,
+        user_metadata: (transfer.stated_range.as_ref()).map_or(&[], |stated| &stated.metadata),
+    };
     if source.size < 2 * MIN_PART_SIZE {
         let _permit = context.part_permits.acquire().await?;
         let (body, digest) = source.read_part(transfer.range.clone()).await?;
         source.confirm_part(digest).await?;
-        client.put_tagged_object(bucket, key, body, tags).await?;
+        client
+            .put_object_with_attributes(bucket, key, body, attributes)
+            .await?;
         context.progress.inc(transfer.size());
         return Ok(Outcome::Transferred);
     }
-    let upload_id = client.create_tagged_upload(bucket, key, tags).await?;
+    let upload_id = client
+        .create_upload_with_attributes(bucket, key, attributes)
+        .await?;
     let result = upload_parts(context, &transfer.url, &upload_id, source).await;
     if result.is_err() {
         // The first error is the one to report, and the cluster expires an upload that is not aborted.

@@ -5,6 +5,8 @@ use std::io::{self, Write};
 use bytesize::ByteSize;
 use clap::Args;
 use clast_gateway::status::StatReport;
+use clast_metadata::TimeRange;
+use clast_mseed::Time;
 use clast_waveform::IndexReport;
 use serde::Serialize;
 
@@ -89,6 +91,10 @@ impl Report for StatReport {
                 "Tag\t{}",
                 escape_controls(&format!("{name}={value}"))
             )?;
+        }
+        if let Some(TimeRange { source, start, end }) = &self.time_range {
+            let (source, start, end) = (escape_controls(source), Time(*start), Time(*end));
+            writeln!(output, "Time range\t{source} from {start} to {end}")?;
         }
         writeln!(output, "Part sizes\t{}", parts.join(", "))?;
         writeln!(output, "Stripes\t{}", stripes.join(", "))?;

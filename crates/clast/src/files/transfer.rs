@@ -9,6 +9,7 @@ use anyhow::ensure;
 use bytesize::ByteSize;
 use clap::Args;
 use clast_client::Client;
+use clast_metadata::TimeRange;
 use clast_planner::RangeSet;
 use futures::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -36,9 +37,24 @@ pub struct FileTransfer {
     pub url: ObjectUrl,
     /// The bytes of the source to transfer.
     pub range: Range<u64>,
+    /// The time range of an upload.
+    pub stated_range: Option<StatedRange>,
+}
+
+/// A valid time range with the user's spelling of it.
+#[derive(Clone)]
+pub struct StatedRange {
+    pub range: TimeRange,
+    /// The user metadata of the upload.
+    pub metadata: [(&'static str, String); 3],
 }
 
 impl FileTransfer {
+    /// Returns whether a file with the `stored` range has the one that is stated, if any is.
+    pub fn accepts_range(&self, stored: &Option<TimeRange>) -> bool {
+        (self.stated_range.as_ref()).is_none_or(|stated| Some(&stated.range) == stored.as_ref())
+    }
+
     pub fn size(&self) -> u64 {
         self.range.end - self.range.start
     }

@@ -224,8 +224,8 @@ impl Versions<'_> {
             // An interrupted run of an earlier release left a version without the tag.
             if has_version_tag(&url, &stat)
                 || is_next
-                    && has_same_content(&file.path, &stat).await?
-                    && !has_same_content(&file.path, &self.get_latest().1.stat).await?
+                    && is_same_version(file, &stat).await?
+                    && !is_same_version(file, &self.get_latest().1.stat).await?
             {
                 self.add_versions(url.key).await?;
             } else if !source_keys.contains(&url.key) {
@@ -393,6 +393,11 @@ impl Versions<'_> {
     }
 }
 
+/// Returns whether `stat` has the content of `file`, and its time range if one is stated.
+async fn is_same_version(file: &FileTransfer, stat: &StatReport) -> anyhow::Result<bool> {
+    Ok(file.accepts_range(&stat.time_range) && has_same_content(&file.path, stat).await?)
+}
+
 /// Returns the path `FILE#number`.
 fn format_local_version(file: &FileTransfer, number: u64) -> PathBuf {
     let mut path = file.path.clone().into_os_string();
@@ -437,7 +442,7 @@ pub(super) async fn plan_version(
     let root_stat = &versions.entries[0].stat;
     if has_version_tag(root, root_stat) {
         ensure!(
-            has_same_content(&file.path, root_stat).await?,
+            is_same_version(file, root_stat).await?,
             "{root} holds a version of another file"
         );
         plan.is_stored = true;
@@ -453,9 +458,7 @@ pub(super) async fn plan_version(
     let mut numbers =
         (versions.entries.iter()).filter_map(|version| versions.parse_number(&version.url.key));
     let mut ambiguity = None;
-    if numbers.any(has_local_copy)
-        && has_same_content(&file.path, &versions.entries[0].stat).await?
-    {
+    if numbers.any(has_local_copy) && is_same_version(file, &versions.entries[0].stat).await? {
         let (&number, latest) = undisputed.last_key_value().expect("the root is a version");
         if number == 1 || has_local_copy(number) {
             plan.is_stored = true;
@@ -492,7 +495,7 @@ pub(super) async fn plan_version(
         candidates.push(served[0]);
     }
     for version in candidates {
-        if !plan.is_stored && has_same_content(&file.path, &version.stat).await? {
+        if !plan.is_stored && is_same_version(file, &version.stat).await? {
             (plan.url, plan.is_stored) = (version.url.clone(), true);
         }
     }
@@ -500,6 +503,12 @@ pub(super) async fn plan_version(
         if let Some(error) = ambiguity {
             return Err(error);
         }
+        let latest = versions.get_latest().1;
+        ensure!(
+            file.stated_range.is_some() || latest.stat.time_range.is_none(),
+            "{} has a time range, so its new version needs one too",
+            latest.url
+        );
         plan.url = versions.format_url(next_number);
         plan.tags = Some(format!("{VERSION_TAG}={next_number}"));
         versions.check_untagged_keys(file).await?;

@@ -5,10 +5,12 @@ use std::io::{self, Write};
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
+use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
 use clap::{ArgAction, Subcommand};
 use clast_client::{BucketEntry, Client};
-use clast_gateway::SetAnonymousRead;
+use clast_gateway::usage::BucketSizeReport;
+use clast_gateway::{SetAnonymousRead, SetQuota};
 use clast_waveform::{MarkCommand, MarkReport};
 use serde::Serialize;
 
@@ -43,6 +45,17 @@ pub enum BucketCommand {
         #[command(flatten)]
         report: ReportArguments,
     },
+    /// Show or set the most bytes that a bucket's files and unfinished uploads may have
+    Quota {
+        /// BUCKET or s3://BUCKET
+        #[arg(value_parser = parse_bucket)]
+        bucket: String,
+        /// The new quota, such as 20TB
+        #[arg(value_name = "SIZE|none", value_parser = parse_quota)]
+        quota: Option<Quota>,
+        #[command(flatten)]
+        report: ReportArguments,
+    },
     /// Show or set whether a bucket's miniSEED is served at /fdsnws/
     ///
     /// Whoever may write to such a bucket can override the records of the others. Every bucket is also served alone at a
@@ -66,6 +79,24 @@ pub fn parse_bucket(text: &str) -> anyhow::Result<String> {
         "expected BUCKET or s3://BUCKET"
     );
     Ok(bucket.to_owned())
+}
+
+/// In bytes, or `None` for no quota.
+#[derive(Clone)]
+pub struct Quota(Option<u64>);
+
+fn parse_quota(text: &str) -> anyhow::Result<Quota> {
+    if text == "none" {
+        return Ok(Quota(None));
+    }
+    let size = text
+        .parse::<ByteSize>()
+        .ok()
+        .filter(|size| size.0 < u64::MAX);
+    Ok(Quota(Some(
+        size.context("expected a size below 16EiB, such as 20TB, or none")?
+            .0,
+    )))
 }
 
 impl BucketCommand {
@@ -95,6 +126,26 @@ impl BucketCommand {
                     None => client.get_report(path, &[("bucket", &bucket)]).await?,
                 };
                 report.output.print_report(&setting)
+            }
+            Self::Quota {
+                bucket,
+                quota,
+                report,
+            } => {
+                let client = report.connection.create_client()?;
+                if let Some(Quota(quota)) = quota {
+                    let command = SetQuota {
+                        bucket: bucket.clone(),
+                        quota,
+                    };
+                    client
+                        .post_command::<SetQuota>("buckets/quota", &command)
+                        .await?;
+                }
+                let [size]: [BucketSizeReport; 1] = client
+                    .get_report("buckets/sizes", &[("bucket", &bucket)])
+                    .await?;
+                report.output.print_report(&size)
             }
             Self::Waveforms {
                 bucket,
@@ -176,5 +227,26 @@ impl Report for SetAnonymousRead {
             None => "off".to_owned(),
         };
         writeln!(output, "Anonymous reads of {} are {state}.", self.bucket)
+    }
+}
+
+impl Report for BucketSizeReport {
+    fn write_text(&self, output: &mut dyn Write) -> io::Result<()> {
+        let (used, unfinished) = (
+            ByteSize(self.get_used_bytes()),
+            ByteSize(self.unfinished_size),
+        );
+        let quota = match self.quota.zip(self.compute_quota_percent()) {
+            Some((quota, percent)) => {
+                format!("That is {percent}% of its quota of {}", ByteSize(quota))
+            }
+            None => "It has no quota".to_owned(),
+        };
+        let bound = if self.is_complete { "" } else { "at least " };
+        writeln!(
+            output,
+            "{} uses {bound}{used}, with {unfinished} in unfinished uploads. {quota}.",
+            self.bucket
+        )
     }
 }
