@@ -16,6 +16,11 @@ use crate::{ClusterView, MetadataClient, MetadataError, Transport};
 
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Every command ends the long polls of all gateways, and their own commands grow with their number too.
+/// So each gateway beyond `MAX_UNPACED_GATEWAY_COUNT` adds this to the pause between two polls.
+const POLL_PAUSE_PER_GATEWAY: Duration = Duration::from_millis(4);
+const MAX_UNPACED_GATEWAY_COUNT: usize = 16;
+const MAX_POLL_PAUSE: Duration = Duration::from_secs(1);
 
 type RefreshRequest = oneshot::Sender<Result<Arc<ClusterView>>>;
 
@@ -79,6 +84,11 @@ impl ClusterWatcher {
     }
 }
 
+fn compute_poll_pause(gateway_count: usize) -> Duration {
+    let paced_count = gateway_count.saturating_sub(MAX_UNPACED_GATEWAY_COUNT);
+    (POLL_PAUSE_PER_GATEWAY * paced_count as u32).min(MAX_POLL_PAUSE)
+}
+
 struct Replicator<T> {
     client: MetadataClient<T>,
     /// Ahead of the published view, and inconsistent, between the pages of one read.
@@ -121,6 +131,10 @@ impl<T: Transport> Replicator<T> {
         if let Err(error) = self.poll_changes().await {
             tracing::debug!(%error, "cannot update the cluster view");
             sleep_with_jitter(RETRY_DELAY).await;
+        }
+        let pause = compute_poll_pause(self.view.live_gateways().count());
+        if !pause.is_zero() {
+            tokio::time::sleep(pause).await;
         }
     }
 

@@ -430,12 +430,15 @@ impl<'a, H: Holders> Attempt<'a, H> {
         Ok(plan)
     }
 
-    /// A silent node is no source of a recovery, although a direct read may still wait for it.
+    /// A silent node is no source of a recovery, although a direct read may still wait for it. On a full
+    /// link some nodes are always silent, and avoiding them would make most recoveries global.
     fn assess_slots(&mut self) {
+        let is_congested = self.holders.is_congested();
         for (slot, status) in self.statuses.iter_mut().enumerate() {
             if matches!(status, SlotStatus::Available | SlotStatus::Suspect) {
                 *status = self.holders.assess_slot(slot);
-                if let Forecast::Silent(_) = self.holders.forecast_run(slot, None) {
+                if !is_congested && let Forecast::Silent(_) = self.holders.forecast_run(slot, None)
+                {
                     *status = SlotStatus::Suspect.max(*status);
                 }
             }

@@ -329,3 +329,17 @@ async fn silent_node_is_bypassed_within_the_budget_and_awaited_beyond_it() {
         "{extra_count}"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn silent_source_makes_a_recovery_global_only_without_congestion() {
+    for (is_congested, expected_counts) in [(false, 32..=34), (true, 7..=7)] {
+        let (mut volume, start) = store_stripe(&[(0, Fault::Down), (1, Fault::Silent)]);
+        volume.is_congested = is_congested;
+        if is_congested {
+            (volume.faults).extend((2..48).map(|slot| (slot, Fault::Busy(500))));
+        }
+        volume.read_range(start..start + 1).await.unwrap();
+        let request_count = volume.take_requests().len();
+        assert!(expected_counts.contains(&request_count), "{request_count}");
+    }
+}

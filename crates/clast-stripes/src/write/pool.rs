@@ -28,6 +28,12 @@ use crate::pending::AbandonedChunks;
 
 /// A single active volume has a successor, so that no stripe waits when it is sealed.
 const MIN_OPEN_VOLUME_COUNT: usize = 2;
+/// Up to this many gateways open all their active volumes in advance. More share that number, because a
+/// failed node seals empty volumes too, and every gateway receives each of their changes.
+const MAX_EAGER_GATEWAY_COUNT: usize = 16;
+/// A gateway opens one more for this many recent bytes, whose weight halves in `DEMAND_HALF_LIFE`.
+const BYTES_PER_OPEN_VOLUME: f64 = 64e6;
+const DEMAND_HALF_LIFE: Duration = Duration::from_secs(30);
 
 /// A staging volume is sealed when it has received no stripe for this long.
 const STAGING_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -67,6 +73,8 @@ struct PoolState {
     open_time: Option<Instant>,
     /// When a stripe was last submitted.
     submission_time: Option<Instant>,
+    /// The submitted bytes, weighted by their age at `submission_time`.
+    recent_bytes: f64,
     /// The bytes submitted since a volume was last opened.
     submitted_bytes: u64,
     /// Whether a stripe has found no volume since one was last opened.
@@ -89,6 +97,26 @@ impl PoolState {
     fn describe_outage(&self) -> WriteError {
         let cause = self.open_error.as_deref();
         WriteError::Unavailable(cause.unwrap_or("no volume is open yet").to_owned())
+    }
+
+    fn get_recent_bytes(&self) -> f64 {
+        let age = (self.submission_time).map_or(Duration::ZERO, |time| time.elapsed());
+        self.recent_bytes * 0.5_f64.powf(age.div_duration_f64(DEMAND_HALF_LIFE))
+    }
+
+    fn record_submission(&mut self, length: u64) {
+        self.recent_bytes = self.get_recent_bytes() + length as f64;
+        self.submission_time = Some(Instant::now());
+        self.submitted_bytes += length;
+    }
+
+    /// Returns how many archive volumes should be open in a cluster with `gateway_count` gateways.
+    fn compute_target_count(&self, gateway_count: usize) -> usize {
+        let eager_count = self.active_count * MAX_EAGER_GATEWAY_COUNT / gateway_count.max(1);
+        let demanded_count = (self.get_recent_bytes() / BYTES_PER_OPEN_VOLUME) as usize;
+        (eager_count + demanded_count)
+            .min(self.active_count)
+            .max(MIN_OPEN_VOLUME_COUNT)
     }
 
     /// Returns whether the data justifies a new volume although others with room await repair.
@@ -215,8 +243,7 @@ impl VolumePool {
             0
         };
         let receiver = state.volumes[index].submit_stripe(kind, data.clone());
-        state.submission_time = Some(Instant::now());
-        state.submitted_bytes += data.geometry().length();
+        state.record_submission(data.geometry().length());
         self.remove_closed_volumes(&mut state);
         Ok(receiver)
     }
@@ -283,7 +310,8 @@ impl VolumePool {
                         .min(self.max_active_volumes);
                 let mut state = self.lock_state();
                 state.active_count = active_count;
-                state.volumes.len() < active_count.max(MIN_OPEN_VOLUME_COUNT)
+                let gateway_count = view.live_gateways().count();
+                state.volumes.len() < state.compute_target_count(gateway_count)
             }
             VolumeClass::Staging => self
                 .lock_state()
@@ -359,5 +387,26 @@ impl VolumePool {
             (state.volumes).retain(|volume| !volume.has_any_holder(&error.nodes));
         }
         self.volume_needed.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn among_many_gateways_only_a_writer_opens_all_its_volumes() {
+        let mut state = PoolState {
+            active_count: 18,
+            ..PoolState::default()
+        };
+        let counts = [1, 16, 48, 222].map(|count| state.compute_target_count(count));
+        assert_eq!(counts, [18, 18, 6, 2]);
+        state.record_submission(300_000_000);
+        assert_eq!(state.compute_target_count(222), 5);
+        state.record_submission(2_000_000_000);
+        assert_eq!(state.compute_target_count(222), 18);
+        tokio::time::advance(10 * DEMAND_HALF_LIFE).await;
+        assert_eq!(state.compute_target_count(222), 2);
     }
 }
