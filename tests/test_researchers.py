@@ -7,6 +7,7 @@ import random
 import re
 import subprocess
 import sys
+from datetime import datetime
 
 import h5py
 import numpy as np
@@ -15,6 +16,7 @@ import zarr
 
 from clastfs import ClastFileSystem
 from clastfs.cache import MAX_CACHED_LENGTH, WindowCache
+from clastfs.gateways import Gateways
 from support.clients import get_storage_options
 from support.cluster import COMMAND_TIMEOUT_SECONDS, REPOSITORY_ROOT, wait_until
 from support.s3 import MIB, generate_bytes
@@ -22,7 +24,7 @@ from support.waveforms import MIDNIGHT, generate_samples, pack_records
 
 KIB = 1 << 10
 SAMPLES = {name: generate_samples(180_000, index) for index, name in enumerate(["BALST", "DAVOX"])}
-STRAIN = np.random.default_rng(0).random((6000, 400), dtype=np.float32)
+STRAIN = np.random.default_rng(0).random((18_000, 400), dtype=np.float32)
 RESULT_NAMES = ["event", "windows", "day", "strain", "zarr_strain"]
 
 
@@ -38,6 +40,12 @@ def file_system(cluster):
     return ClastFileSystem(**get_storage_options(cluster))
 
 
+def state_time_range(source: str, start) -> dict[str, str]:
+    """Return the metadata of a minute at 100 Hz."""
+    values = {"source": source, "start": start, "end": start + 59.99}
+    return {f"clast-index-{name}": str(value) for name, value in values.items()}
+
+
 def store_archive(cluster, file_system, directory) -> None:
     """Store what the examples read. The first version of each day file is incomplete."""
     file_system.mkdir("archive")
@@ -48,9 +56,11 @@ def store_archive(cluster, file_system, directory) -> None:
             (directory / "day").write_bytes(b"".join(content))
             cluster.get_report("put", "--supersede", directory / "day", f"s3://{path}")
         wait_until(lambda path=path: file_system.resolve_path(path) == f"{path}#2", "superseded")
-    with h5py.File(directory / "das.h5", "w") as container:
-        container.create_dataset("strain", data=STRAIN, chunks=(1000, 100))
-    file_system.put(str(directory / "das.h5"), "archive/das/fibre1/20240301T001000.h5")
+    for index, strain in enumerate(np.split(STRAIN, 3)):
+        with h5py.File(directory / "das.h5", "w") as container:
+            container.create_dataset("strain", data=strain, chunks=(1000, 100))
+        metadata = state_time_range("DAS.fibre1", MIDNIGHT + 600 + 60 * index)
+        file_system.put(str(directory / "das.h5"), f"archive/das/{index}.h5", Metadata=metadata)
     zarr.create_array(directory / "zarr", data=STRAIN, chunks=(1000, 100), shards=(3000, 400))
     cluster.get_report("put", directory / "zarr", "s3://archive/das/fibre1/20240301.zarr/")
 
@@ -82,7 +92,34 @@ def test_examples_for_researchers(cluster, file_system, tmp_path):
             index = round((trace.stats.starttime - MIDNIGHT) * 100)
             assert np.array_equal(trace.data, SAMPLES[trace.stats.station][index:][: len(trace)])
     for array in (strain, zarr_strain):
-        assert np.array_equal(array, STRAIN[2000:4000, 100:200])
+        assert np.array_equal(array, STRAIN[2000:8000, 100:200])
+
+
+def test_files_are_found_by_time_on_all_pages(cluster, file_system, bucket, monkeypatch):
+    for index in range(5):
+        for source in ("DAS.a+b", "other"):
+            metadata = state_time_range(source, MIDNIGHT + 60 * index)
+            file_system.pipe_file(f"{bucket}/{source} é{index}", b"data", Metadata=metadata)
+    fetch_body = Gateways.fetch_body
+    monkeypatch.setattr(
+        Gateways,
+        "fetch_body",
+        lambda *arguments, ClastQuery: fetch_body(*arguments, ClastQuery=ClastQuery | {"limit": 2}),
+    )
+    start = datetime.fromisoformat("2024-03-01T01:01:30+01:00")
+    files = file_system.find_files(f"clast://{bucket}/", "DAS.a+?", start, "2024-03-01T00:03:00")
+    assert [file.path for file in files] == [f"{bucket}/DAS.a+b é{index}" for index in (1, 2, 3)]
+    assert (files[0].size, files[0].start) == (4, start.replace(second=0))
+    assert file_system.find_files(bucket, asof=MIDNIGHT) == []
+    with pytest.raises(OSError, match="yesterday"):
+        file_system.find_files(bucket, start="yesterday")
+    with pytest.raises(FileNotFoundError, match="absent"):
+        file_system.find_files("absent")
+    anonymous = ClastFileSystem(endpoint_url=cluster.endpoint, anon=True)
+    with pytest.raises(PermissionError):
+        anonymous.find_files(bucket)
+    cluster.get_report("bucket", "anonymous-read", bucket, "on")
+    assert len(anonymous.find_files(bucket)) == 10
 
 
 def test_ranges_behave_like_slices(file_system, bucket):

@@ -18,6 +18,7 @@ from clastfs.cache import WindowCache
 from clastfs.corrections import Resolver, warn_of_correction
 from clastfs.gateways import Gateways
 from clastfs.layout import Layout
+from clastfs.time_ranges import Time, TimedFile, fetch_timed_files
 
 # journal/python-package.md has the measurements behind these.
 READ_BLOCK_SIZE = 256 << 10
@@ -58,6 +59,25 @@ class ClastFileSystem(S3FileSystem):  # type: ignore[misc]
         self._read_block_size = options.get("default_block_size") or READ_BLOCK_SIZE
         self._gateways = Gateways(self, options)
         self._resolver = Resolver(self._gateways, follow_corrections)
+
+    def find_files(
+        self,
+        bucket: str,
+        source: str = "*",
+        start: Time | str | None = None,
+        end: Time | str | None = None,
+        asof: Time | str | None = None,
+    ) -> list[TimedFile]:
+        """Return the files whose stated time ranges overlap `start` to `end`, by start time.
+
+        `source` is a comma-separated list of patterns with `*` and `?`. Times are in UTC unless
+        they have an offset. To read the files of a past `asof`, turn `follow_corrections` off.
+        """
+        name, times = self._strip_protocol(bucket), {"start": start, "end": end, "asof": asof}
+        files: list[TimedFile] = sync(
+            self.loop, fetch_timed_files, self._gateways, name, source, **times
+        )
+        return files
 
     def resolve_path(self, path: str) -> str:
         """Return the BUCKET/KEY that a read of `path` now returns."""

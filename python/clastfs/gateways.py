@@ -7,6 +7,7 @@ import time
 from collections.abc import Mapping
 from typing import Any
 from urllib.parse import quote, urlencode, urlsplit
+from xml.sax.saxutils import escape
 
 from botocore.exceptions import ClientError
 from s3fs import S3FileSystem
@@ -37,13 +38,14 @@ def rewrite_url(params: dict[str, Any], context: dict[str, Any], **_: Any) -> No
     params["url"] = url.geturl()
 
 
-def parse_json_error(
-    response_dict: dict[str, Any], customized_response_dict: dict[str, Any], **_: Any
-) -> None:
+def convert_json_error(response_dict: dict[str, Any], **_: Any) -> None:
+    """Give an error of the admin API the form of an S3 error."""
     is_json = response_dict["headers"].get("content-type") == "application/json"
     if response_dict["status_code"] >= 400 and is_json:
         error = json.loads(response_dict["body"])
-        customized_response_dict["Error"] = {"Code": error["code"], "Message": error["message"]}
+        code, message = escape(error["code"]), escape(error["message"])
+        document = f"<Error><Code>{code}</Code><Message>{message}</Message></Error>"
+        response_dict["body"] = document.encode()
 
 
 def get_error_code(error: BaseException | None) -> str | None:
@@ -56,7 +58,7 @@ async def send_request(file_system: S3FileSystem, **parameters: Any) -> bytes:
     if not getattr(client, "has_clast_handlers", False):
         client.meta.events.register("before-parameter-build.s3.GetObject", move_extensions)
         client.meta.events.register("before-call.s3.GetObject", rewrite_url)
-        client.meta.events.register("before-parse.s3.GetObject", parse_json_error)
+        client.meta.events.register("before-parse.s3.GetObject", convert_json_error)
         client.has_clast_handlers = True
     response = await client.get_object(**parameters)
     try:
