@@ -4,6 +4,7 @@ import pickle
 import warnings
 from urllib.parse import unquote
 
+import fsspec
 import pytest
 from botocore.exceptions import ClientError
 
@@ -66,16 +67,15 @@ def test_gateways_with_a_cached_manifest_report_each_correction(cluster, bucket,
     correct_key(cluster, bucket, "exclude", FIRST)
 
 
-def test_correction_that_another_gateway_completes_is_reported(cluster, bucket, other_client):
+def test_correction_that_a_background_task_completes_is_reported(cluster, bucket, other_client):
     assert get_status(other_client, bucket, FIRST) == (False, None)
     cluster.set_gateway_faults(["fail_publication"])
     try:
         assert cluster.run_command("waveform", "exclude", f"s3://{bucket}/{FIRST}").returncode
         assert get_status(other_client, bucket, FIRST) == (False, None)
     finally:
-        cluster.set_gateway_faults([], [1])
+        cluster.set_gateway_faults([])
     wait_for_status(other_client, bucket, FIRST, (True, None))
-    cluster.set_gateway_faults([])
 
 
 def test_get_warns_of_a_successor(cluster, bucket, tmp_path):
@@ -116,6 +116,42 @@ def test_package_reads_the_last_successor(cluster, bucket, tmp_path):
     exact = ClastFileSystem(follow_corrections=False, **get_storage_options(cluster))
     with pytest.warns(CorrectionWarning, match="day is superseded by .*day#2"):
         assert pickle.loads(pickle.dumps(exact)).cat(path) == CONTENTS[FIRST]
+
+
+@pytest.mark.filterwarnings("ignore::clastfs.CorrectionWarning")
+def test_globs_and_directories_have_a_corrected_file_once(cluster, bucket, tmp_path):
+    options = get_storage_options(cluster)
+    file_system = ClastFileSystem(**options)
+    assert len(file_system.glob(f"{bucket}/day*")) == 2
+    correct_key(cluster, bucket, "supersede", FIRST, SECOND)
+    with fsspec.open_files(f"clast://{bucket}/day*", **options) as files:
+        assert [file.read() for file in files] == [CONTENTS[SECOND]]
+    assert file_system.glob(f"{bucket}/*#2") == [f"{bucket}/{SECOND}"]
+    file_system.get(f"{bucket}/", str(tmp_path), recursive=True)
+    actual = {path.name: path.read_bytes() for path in tmp_path.iterdir()}
+    assert actual == {FIRST: CONTENTS[SECOND], THIRD: CONTENTS[THIRD]}
+    assert len(ClastFileSystem(follow_corrections=False, **options).glob(f"{bucket}/day*")) == 2
+
+
+@pytest.mark.filterwarnings("ignore::clastfs.CorrectionWarning")
+def test_block_caches_never_mix_versions(cluster, bucket, tmp_path):
+    file_system, path = ClastFileSystem(**get_storage_options(cluster)), f"{bucket}/{FIRST}"
+    on_disk = fsspec.filesystem("blockcache", fs=file_system, cache_storage=str(tmp_path))
+    with (
+        on_disk.open(path, block_size=100) as disk_file,
+        file_system.open(path, block_size=100, cache_type="blockcache") as memory_file,
+    ):
+        assert disk_file.read(10) == memory_file.read(10) == CONTENTS[FIRST][:10]
+        correct_key(cluster, bucket, "supersede", FIRST, SECOND)
+        assert file_system.resolve_path(path) == f"{bucket}/{SECOND}"
+        assert memory_file.read() == CONTENTS[FIRST][10:]
+        # The wrapper stores the exception of a range in place of its bytes, and fails on that.
+        with pytest.raises((OSError, TypeError)):
+            disk_file.read()
+    with pytest.raises(OSError, match=r"could mix its versions; open .*day#2"):
+        on_disk.open(path, block_size=100)
+    with on_disk.open(file_system.resolve_path(path)) as file:
+        assert file.read() == CONTENTS[SECOND]
 
 
 def test_package_reports_an_excluded_or_withdrawn_successor(cluster, bucket):

@@ -7,6 +7,7 @@ import random
 import re
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 
 import h5py
@@ -84,7 +85,7 @@ def test_examples_for_researchers(cluster, file_system, tmp_path):
     event, windows, day, strain, zarr_strain = pickle.loads(output)
     for stream, expected_lengths in [
         (event, [15_001] * 2),
-        (windows, [1001] * 50),
+        ([trace for window in windows for trace in window], [1001] * 50),
         (day, [180_000] * 2),
     ]:
         assert [len(trace) for trace in stream] == expected_lengths
@@ -146,6 +147,22 @@ def test_directories_writes_and_absent_keys(file_system, bucket, tmp_path):
     file_system.get(f"{bucket}/", str(tmp_path), recursive=True)
     paths = [path for path in tmp_path.rglob("*") if path.is_file()]
     assert {str(path.relative_to(tmp_path)): path.read_bytes() for path in paths} == files
+
+
+def test_read_outlasts_a_restart_of_its_gateway(cluster, file_system, bucket):
+    file_system.pipe(f"{bucket}/key", b"data")
+    failures = []
+    file_system.s3.meta.events.register(
+        "response-received.s3.GetObject", lambda exception, **_: failures.append(exception)
+    )
+    cluster.run_dev_command("kill", "gateway-0")
+    with ThreadPoolExecutor() as executor:
+        read = executor.submit(file_system.cat, f"{bucket}/key")
+        try:
+            wait_until(lambda: len(failures) > 3, "botocore's default attempts have failed")
+        finally:
+            cluster.run_dev_command("start", "gateway-0")
+        assert read.result() == b"data"
 
 
 def test_missing_endpoint_is_refused():

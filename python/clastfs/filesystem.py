@@ -2,9 +2,10 @@
 
 import asyncio
 import os
+import re
 from collections import deque
-from collections.abc import AsyncGenerator
-from contextlib import aclosing
+from collections.abc import AsyncGenerator, Collection
+from contextlib import aclosing, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -23,10 +24,14 @@ from clastfs.time_ranges import Time, TimedFile, fetch_timed_files
 # journal/python-package.md has the measurements behind these.
 READ_BLOCK_SIZE = 256 << 10
 MAX_REQUEST_LENGTH = 16 << 20
+# The keys of `clast put --supersede`.
+VERSION_PATTERN = re.compile(r"(.+)#\d+", re.DOTALL)
 DEFAULT_CONFIG = {
     "max_pool_connections": 64,
     # A busy gateway may queue a request for longer than the default of s3fs.
     "read_timeout": 60,
+    # These attempts span about 30 s, and so the restart of a gateway.
+    "retries": {"mode": "standard", "total_max_attempts": 12},
     "s3": {"addressing_style": "path"},
 }
 
@@ -46,7 +51,7 @@ class ClastFileSystem(S3FileSystem):  # type: ignore[misc]
     """An `S3FileSystem` that reads each range from the site that stores it.
 
     It takes the options of s3fs. With `follow_corrections`, a superseded path has the size and the
-    bytes of its last successor. Listings always show the stored keys.
+    bytes of its last successor.
     """
 
     protocol = "clast"
@@ -59,6 +64,7 @@ class ClastFileSystem(S3FileSystem):  # type: ignore[misc]
         self._read_block_size = options.get("default_block_size") or READ_BLOCK_SIZE
         self._gateways = Gateways(self, options)
         self._resolver = Resolver(self._gateways, follow_corrections)
+        self._block_cached_paths: set[str] = set()
 
     def find_files(
         self,
@@ -120,6 +126,8 @@ class ClastFileSystem(S3FileSystem):  # type: ignore[misc]
         self, path: str, start: int | None = None, end: int | None = None, **_: Any
     ) -> bytes:
         layout = await self._prepare_read(path, is_refreshed=start is None and end is None)
+        if path in self._block_cached_paths:
+            check_cacheable(path, layout)
         return await self._read_range(layout, start, end)
 
     async def _get_file(
@@ -161,6 +169,33 @@ class ClastFileSystem(S3FileSystem):  # type: ignore[misc]
                 pass
         return await super()._info(path, refresh=refresh, version_id=version_id)
 
+    async def _find_duplicates(self, paths: Collection[str]) -> set[str]:
+        """Return each KEY#N of `paths` that is read from the same key as the KEY among them."""
+
+        async def find_duplicate(version: str, original: str) -> str | None:
+            # Directories and withdrawn successors have no layout.
+            with suppress(FileNotFoundError, PermissionError):
+                first, second = [await self._resolve_layout(p, True) for p in (original, version)]
+                return version if first.key == second.key else None
+            return None
+
+        matches = filter(None, map(VERSION_PATTERN.fullmatch, paths))
+        lookups = [find_duplicate(match[0], match[1]) for match in matches if match[1] in paths]
+        return set(filter(None, await asyncio.gather(*lookups)))
+
+    async def _glob(self, path: str, detail: bool = False, **options: Any) -> Any:
+        entries = await super()._glob(path, detail=True, **options)
+        for duplicate in await self._find_duplicates(entries):
+            del entries[duplicate]
+        return entries if detail else list(entries)
+
+    async def _expand_path(
+        self, path: Any, recursive: bool = False, *arguments: Any, **options: Any
+    ) -> list[str]:
+        paths = await super()._expand_path(path, recursive, *arguments, **options)
+        duplicates = await self._find_duplicates(set(paths)) if recursive else set()
+        return [path for path in paths if path not in duplicates]
+
     def _open(
         self,
         path: str,
@@ -172,12 +207,30 @@ class ClastFileSystem(S3FileSystem):  # type: ignore[misc]
     ) -> S3File:
         if mode != "rb":
             return super()._open(path, mode, block_size, **options)
+        layout = sync(self.loop, self._prepare_read, path)
+        # Only the caller `blockcache::` passes both. It later fetches its blocks by `path`.
+        if cache_type == "none" and "size" in options:
+            check_cacheable(path, layout)
+            self._block_cached_paths.add(path)
+        cache_type = cache_type or self.default_cache_type
+        if cache_type == "blockcache":
+            # Its default fetcher reads by path, and so would not keep the file's version.
+            cache_options = {"multi_fetcher": None, **(cache_options or {})}
         return ClastFile(
             self,
-            sync(self.loop, self._prepare_read, path),
+            layout,
             block_size=block_size or self._read_block_size,
-            cache_type=cache_type or self.default_cache_type,
+            cache_type=cache_type,
             cache_options=cache_options,
+        )
+
+
+def check_cacheable(path: str, layout: Layout) -> None:
+    """Fail if the blocks that a cache keeps under `path` could be of two versions."""
+    if layout.path != path:
+        raise OSError(
+            f"{path} is superseded, so blockcache:: could mix its versions;"
+            f" open {layout.path}, or pass follow_corrections=False"
         )
 
 
