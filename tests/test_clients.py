@@ -15,6 +15,7 @@ import zarr
 from botocore import UNSIGNED
 from botocore.config import Config
 
+from clastfs import ClastFileSystem
 from support.clients import run_client
 from support.cluster import COMMAND_TIMEOUT_SECONDS, REPOSITORY_ROOT
 from support.s3 import MIB, Upload, expect_error, generate_bytes, read_object
@@ -141,8 +142,9 @@ def test_zarr_and_xarray(storage_options, bucket, tmp_path):
     assert xarray.open_zarr(f"{url}/copy", consolidated=False, **options).identical(dataset)
 
 
-def test_s3fs_and_h5py(storage_options, bucket, tmp_path):
-    file_system = s3fs.S3FileSystem(**storage_options)
+@pytest.mark.parametrize("file_system_class", [s3fs.S3FileSystem, ClastFileSystem])
+def test_s3fs_and_h5py(file_system_class, storage_options, bucket, tmp_path):
+    file_system = file_system_class(**storage_options)
     strain = np.random.default_rng(0).random((1000, 3000), dtype=np.float32)
     with h5py.File(tmp_path / "das.h5", "w") as file:
         file.create_dataset("strain", data=strain, chunks=(100, 500))
