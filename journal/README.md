@@ -76,6 +76,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [CPU time against its limit](cpu-roofline.md)
 - [The disk cache](disk-cache.md)
 - [Overload and slow clients](overload.md)
+- [One fair queue](fair-queue.md)
 
 ## S3
 

@@ -2,7 +2,7 @@
 
 import socket
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from http.client import IncompleteRead
 from urllib.parse import urlsplit
 
@@ -10,7 +10,7 @@ import pytest
 
 from support.cluster import wait_until
 from support.raw_http import REQUEST_TIMEOUT_SECONDS, SignedRequest, get_error, receive_response
-from support.s3 import MIB, assert_bucket_is_empty
+from support.s3 import MIB, NO_RETRIES, assert_bucket_is_empty
 
 CLIENT_TIMEOUT_SECONDS = 3
 MAX_CONNECTION_COUNT = 20
@@ -54,6 +54,17 @@ def test_download_that_is_not_read_is_closed(cluster, client, bucket, object_url
     time.sleep(3 * CLIENT_TIMEOUT_SECONDS)
     with pytest.raises((ConnectionResetError, IncompleteRead)):
         response.read()
+
+
+def test_connections_of_one_key_do_not_exclude_another_key_at_the_same_address(cluster, bucket):
+    other_user = cluster.create_client(config=NO_RETRIES, **cluster.create_key("--read", bucket))
+    request = SignedRequest(cluster, "HEAD", f"{cluster.endpoint}/{bucket}")
+    with ExitStack() as stack:
+        stack.callback(other_user.close)
+        for _ in range(2 * MAX_CONNECTION_COUNT):
+            connection = stack.enter_context(closing(request.begin()))
+            assert connection.getresponse().status == 200
+        other_user.head_bucket(Bucket=bucket)
 
 
 def test_connection_beyond_the_limit_gets_slow_down(cluster):

@@ -3,6 +3,8 @@
 import re
 import resource
 import select
+from concurrent.futures import ThreadPoolExecutor
+from io import BytesIO
 from pathlib import Path
 
 import pytest
@@ -129,6 +131,22 @@ def test_excess_downloads_get_slow_down_and_spare_other_keys(
     refused = [response for response in responses if response.status != 200]
     assert len(refused) > REQUEST_COUNT // 2
     assert all(response.status == 503 and b"SlowDown" in response.read() for response in refused)
+    for response in refused:
+        delay_ms = int(response.headers["x-amz-retry-after"])
+        assert 1000 <= delay_ms <= 1000 * int(response.headers["Retry-After"]) <= 5000
     assert admitted[0].read() == LARGE_DATA
     for connection in connections:
         connection.close()
+
+
+def test_parallel_downloads_with_default_retries_all_finish(cluster, client, bucket):
+    """The send buffers suffice for 24 of the 100 requests."""
+    data = LARGE_DATA[: 9 * MIB]
+    client.put_object(Bucket=bucket, Key="key", Body=data)
+
+    def download_file(client) -> bool:
+        client.download_fileobj(bucket, "key", output := BytesIO())
+        return output.getvalue() == data
+
+    with ThreadPoolExecutor(50) as executor:
+        assert all(executor.map(download_file, [cluster.create_client() for _ in range(50)]))

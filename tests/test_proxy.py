@@ -2,13 +2,17 @@
 
 import signal
 import socket
+import ssl
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
+from http.client import HTTPSConnection
 from pathlib import Path
 
+import numpy as np
 import pytest
 import requests
+from pymseed import DataEncoding
 from requests.auth import HTTPDigestAuth
 
 from support.cluster import (
@@ -26,17 +30,16 @@ TOOL_DIRECTORY = REPOSITORY_ROOT / ".tools"
 
 @pytest.fixture(scope="module")
 def cluster(start_small_cluster):
-    with start_small_cluster(node_count=9) as cluster:
+    with start_small_cluster(node_count=9, CLAST_TRUSTED_PROXIES="127.0.0.1") as cluster:
         yield cluster
 
 
 def write_configuration(cluster, directory: Path, address: str, omitted_line: str | None) -> None:
     server = (REPOSITORY_ROOT / "deploy/nginx/clast.conf").read_text()
-    replacements = {"listen 443": f"listen {address}", "/etc/clast": str(directory)}
+    replacements = {omitted_line: ""} if omitted_line else {}
+    replacements |= {"listen 443": f"listen {address}", "/etc/clast": str(directory)}
     for index, gateway in enumerate(cluster.description["gateways"]):
         replacements[f"10.1.0.{100 + index}:9000"] = gateway["endpoint"].removeprefix("http://")
-    if omitted_line:
-        replacements[omitted_line] = ""
     for original, replacement in replacements.items():
         assert original in server
         server = server.replace(original, replacement)
@@ -111,6 +114,52 @@ def test_rolling_restart_of_the_gateways_fails_no_request(cluster, bucket, tmp_p
                     client.head_bucket(Bucket=bucket)
             finally:
                 cluster.run_dev_command("start", gateway["name"])
+
+
+def test_refusal_without_a_gateway_says_how_long_to_wait(cluster, tmp_path):
+    names = [gateway["name"] for gateway in cluster.description["gateways"]]
+    with start_nginx(cluster, tmp_path) as proxy:
+        cluster.run_dev_command("kill", *names)
+        try:
+            response = requests.put(
+                proxy["endpoint_url"],
+                b"data",
+                verify=proxy["verify"],
+                timeout=COMMAND_TIMEOUT_SECONDS,
+            )
+        finally:
+            cluster.run_dev_command("start", *names)
+    assert (response.status_code, response.headers["x-amz-retry-after"]) == (503, "5000")
+
+
+def test_stalled_anonymous_downloads_delay_only_their_own_address(cluster, tmp_path):
+    """Each holds 12 MiB of the 1,536 that a gateway has for large queries."""
+    archive = Archive(cluster, "SD", "stalled")
+    cluster.get_report("bucket", "anonymous-read", archive.bucket, "on")
+    samples = np.zeros(3 * MIB, dtype=np.float64)
+    records = archive.pack_records(0, samples, encoding=DataEncoding.FLOAT64, reclen=4096)
+    archive.store_file("day", records)
+    path = "/fdsnws/buckets/stalled/fdsnws/dataselect/1/query?start=2024-01-01&end=2025-01-01"
+    with (
+        start_nginx(cluster, tmp_path, "server 10.1.0.101:9000;") as proxy,
+        ExitStack() as stack,
+    ):
+        context = ssl.create_default_context(cafile=proxy["verify"])
+
+        def start_download(address: str, forged_address: str) -> HTTPSConnection:
+            connection = HTTPSConnection(
+                proxy["endpoint_url"].removeprefix("https://"),
+                timeout=COMMAND_TIMEOUT_SECONDS,
+                source_address=(address, 0),
+                context=context,
+            )
+            stack.callback(connection.close)
+            connection.request("GET", path, headers={"X-Forwarded-For": forged_address})
+            return connection
+
+        stalled = [start_download("127.0.0.2", f"10.0.0.{index}") for index in range(140)]
+        assert stalled[0].getresponse().status == 200
+        assert start_download("127.0.0.3", "127.0.0.2").getresponse().read() == b"".join(records)
 
 
 def test_signature_error_names_the_replaced_host(cluster, bucket, tmp_path):

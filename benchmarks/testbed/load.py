@@ -13,6 +13,7 @@ from itertools import zip_longest
 from pathlib import Path
 from typing import Any
 
+from resources import read_memory_mib
 from systems import System
 
 from testbed.cluster import Testbed, print_progress
@@ -150,6 +151,24 @@ def summarize_report(report: Any) -> Figures:
             values["failure_p99_ms"] = latency["p99_ms"]
         figures |= {f"{prefix}_{name}": value for name, value in values.items()}
     return figures
+
+
+def summarize_latencies(latencies: list[float]) -> Figures:
+    """`latencies` are in seconds, and infinite for failed requests."""
+    failure_count = latencies.count(math.inf)
+    figures: Figures = {
+        "answer_count": len(latencies) - failure_count,
+        "read_failure_count": failure_count,
+    }
+    for name, fraction in [("p50", 0.5), ("p90", 0.9), ("p99", 0.99), ("max", 1)]:
+        latency = sorted(latencies)[math.ceil(fraction * len(latencies)) - 1]
+        figures[f"read_{name}_ms"] = 1e3 * latency if latency < math.inf else None
+    return figures
+
+
+def measure_peak_memory(testbed: Testbed) -> Figures:
+    pids = [gateway["pid"] for gateway in testbed.load_cluster_file()["gateways"]]
+    return {"gateway_peak_mib": max(read_memory_mib(pid, "status", "VmHWM") for pid in pids)}
 
 
 def count_late_reads(histogram: Histogram) -> int:

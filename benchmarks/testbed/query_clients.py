@@ -6,19 +6,21 @@ import multiprocessing
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from ipaddress import IPv4Address
 from multiprocessing.connection import Connection
-from pathlib import Path
 from urllib.parse import urlsplit
 
 from systems import sum_cpu_seconds
 
 from testbed.cluster import Testbed
 from testbed.costs import Figures, compute_costs, take_sample
+from testbed.load import measure_peak_memory, summarize_latencies
 from testbed.stations import Window
 
 MAX_PROCESS_COUNT = 8
 # That of ObsPy.
 TIMEOUT_SECONDS = 120
+FIRST_ADDRESS = IPv4Address("10.128.0.0")
 
 Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
@@ -32,6 +34,8 @@ class Load:
     concurrency: int = 1
     rate: float | None = None
     seconds: float = math.inf
+    # Whether each query has its own address in X-Forwarded-For, which its gateway index determines.
+    has_distinct_addresses: bool = False
 
     def split_by_process(self) -> list["Load"]:
         count = MAX_PROCESS_COUNT if self.rate else min(MAX_PROCESS_COUNT, self.concurrency)
@@ -46,11 +50,17 @@ class Load:
         ]
 
 
-async def send_query(streams: Streams, body: bytes) -> bytes:
+def format_http_request(body: bytes, forwarded_address: str | None) -> bytes:
+    head = "POST /fdsnws/dataselect/1/query HTTP/1.1\r\nHost: testbed\r\n"
+    if forwarded_address:
+        head += f"X-Forwarded-For: {forwarded_address}\r\n"
+    return f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
+
+
+async def send_query(streams: Streams, request: bytes) -> bytes:
     """Raise `OSError` or `EOFError` unless the answer is complete and has status 200."""
     reader, writer = streams
-    head = "POST /fdsnws/dataselect/1/query HTTP/1.1\r\nHost: testbed\r\nContent-Length: "
-    writer.write(f"{head}{len(body)}\r\n\r\n".encode() + body)
+    writer.write(request)
     headers = (await reader.readuntil(b"\r\n\r\n")).lower()
     if b"transfer-encoding: chunked" in headers:
         chunks = []
@@ -73,10 +83,14 @@ class Client:
         self.idle_streams: list[list[Streams]] = [[] for _ in endpoints]
         self.pipe = pipe
         self.latencies: list[float] = []
-        self.answers: list[tuple[Window, bytes]] = []
+        self.answers: set[tuple[Window, bytes]] = set()
+        self.answer_bytes = 0
+        self.has_distinct_addresses = False
         self.errors: set[str] = set()
 
     async def run_query(self, gateway: int, window: Window, start_time: float) -> None:
+        forwarded = str(FIRST_ADDRESS + gateway) if self.has_distinct_addresses else None
+        request = format_http_request(window.format_request(), forwarded)
         gateway %= len(self.addresses)
         idle, address = self.idle_streams[gateway], self.addresses[gateway]
         try:
@@ -84,8 +98,10 @@ class Client:
                 if not idle:
                     idle.append(await asyncio.open_connection(address.hostname, address.port))
                 streams = idle.pop()
-                self.answers.append((window, await send_query(streams, window.format_request())))
+                answer = await send_query(streams, request)
             self.latencies.append(time.monotonic() - start_time)
+            self.answers.add((window, answer))
+            self.answer_bytes += len(answer)
             idle.append(streams)
         except (OSError, EOFError) as error:
             self.latencies.append(math.inf)
@@ -115,12 +131,13 @@ class Client:
                 tasks.create_task(self.run_query(*query, scheduled_time))
 
     def run_process(self, load: Load, phase: float) -> None:
+        self.has_distinct_addresses = load.has_distinct_addresses
         self.pipe.recv()
         asyncio.run(self.run_load(load, phase))
-        self.pipe.send((self.latencies, sum(len(body) for _, body in self.answers), self.errors))
+        self.pipe.send((self.latencies, self.answer_bytes, self.errors))
         while self.pipe.recv() != "check":
             pass
-        for window, body in set(self.answers):
+        for window, body in self.answers:
             window.check_answer(body)
         self.pipe.send("correct")
 
@@ -141,21 +158,8 @@ def start_clients(endpoints: list[str], load: Load) -> list[Connection]:
 
 def receive_figures(pipes: list[Connection]) -> Figures:
     latency_lists, sizes, errors = zip(*(pipe.recv() for pipe in pipes), strict=True)
-    latencies = sorted(latency for values in latency_lists for latency in values)
-    figures: Figures = {
-        "answer_count": len(latencies) - latencies.count(math.inf),
-        "answer_bytes": sum(sizes),
-        "read_failure_count": latencies.count(math.inf),
-        "errors": sorted(set().union(*errors))[:5],
-    }
-    for name, fraction in [("p50", 0.5), ("p99", 0.99), ("max", 1)]:
-        latency = latencies[math.ceil(fraction * len(latencies)) - 1]
-        figures[f"read_{name}_ms"] = 1e3 * latency if latency < math.inf else None
-    return figures
-
-
-def read_peak_mib(pid: int) -> float:
-    return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) / 1024
+    figures = summarize_latencies([latency for values in latency_lists for latency in values])
+    return figures | {"answer_bytes": sum(sizes), "errors": sorted(set().union(*errors))[:5]}
 
 
 def measure_loads(testbed: Testbed, loads: Sequence[Load]) -> list[Figures]:
@@ -178,11 +182,14 @@ def measure_loads(testbed: Testbed, loads: Sequence[Load]) -> list[Figures]:
     costs = compute_costs(start, take_sample(testbed), "query", results[0]["answer_count"])
     seconds = costs["seconds"]
     cores = [(sum_cpu_seconds([pid]) - value) / seconds for pid, value in node_seconds.items()]
-    results[0] |= costs | {
-        "node_cores": sum(cores),
-        "busiest_node_cores": max(cores),
-        "gateway_peak_mib": max(read_peak_mib(entry["pid"]) for entry in description["gateways"]),
-    }
+    results[0] |= (
+        costs
+        | measure_peak_memory(testbed)
+        | {
+            "node_cores": sum(cores),
+            "busiest_node_cores": max(cores),
+        }
+    )
     for figures in results:
         figures["read_rate"] = figures["answer_count"] / seconds
         figures["read_mb_per_second"] = figures["answer_bytes"] / 1e6 / seconds

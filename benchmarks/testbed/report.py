@@ -71,6 +71,7 @@ ROWS = {
     "node_memory_gb": ("  of the nodes", ".1f"),
     "gateway_memory_gb": ("  of the gateways", ".1f"),
     "data_gb": ("Files in TMPDIR, GB", ".1f"),
+    "fetch_ratio": ("Fetches, relative to one query per gateway", ".2f"),
     "highest_passing_rate": ("Highest passing rate, reads/s", ".0f"),
     "p99_increase_ms": ("Increase of p99 during scrub and repair, ms", ".0f"),
     "fraction_of_peak": ("Successful reads, relative to the peak", ".0%"),

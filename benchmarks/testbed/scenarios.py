@@ -13,7 +13,9 @@ from testbed.costs import Figures, compute_costs, take_sample
 from testbed.emulators import Links
 from testbed.load import MAX_P99_MS, measure_load, store_dataset
 from testbed.main_scenario import (
+    BURST_SECONDS,
     FAILED_SITE_FRACTION,
+    MAX_RECOVERY_SECONDS,
     P99_TARGET,
     is_within_limit,
     run_burst,
@@ -29,6 +31,7 @@ NODE_FAILURE = Outage(killed_count=1)
 # One pass over a 20 TB disk in the default interval of 30 days.
 SCRUB_BYTES_PER_DISK_SECOND = 20e12 / (30 * 86_400)
 OVERLOAD_FACTOR = 3
+BURST_START_SECONDS = 5
 OCCASIONAL_CHUNK_RATE = 3
 OCCASIONAL_SMALL_RATE = 10
 WHOLE_FILES_PER_GATEWAY = 4
@@ -160,8 +163,22 @@ def measure_hedging(testbed: Testbed, generate_load: Callable[[], object]) -> fl
     return hedged_count / max(1, after["requests"] - before["requests"])
 
 
+def measure_recovery(run: Run, testbed: Testbed, rate: float, burst_rate: float) -> None:
+    """A second is late if its p99 is above the target, and 1.5 times the worst before the burst."""
+    burst_end = BURST_START_SECONDS + BURST_SECONDS
+    burst = f"--burst-after {BURST_START_SECONDS}s --burst-duration {BURST_SECONDS}s"
+    run.seconds = burst_end + 2 * MAX_RECOVERY_SECONDS
+    figures = run.measure_reads(testbed, "burst", rate, f"{burst} --burst-rate {burst_rate:g}")
+    quantiles = [row.get("read_p99_ms", 0) for row in figures["timeline"]]
+    limit_ms = max(MAX_P99_MS, *(1.5 * (p99 or 0) for p99 in quantiles[:BURST_START_SECONDS]))
+    is_late = [not is_within_limit(p99, limit_ms) for p99 in quantiles[burst_end:]]
+    seconds = max((index + 1 for index, value in enumerate(is_late) if value), default=0)
+    figures["recovery_seconds"] = seconds
+    run.check_target(f"recovery within {MAX_RECOVERY_SECONDS} s", seconds <= MAX_RECOVERY_SECONDS)
+
+
 def run_overload(run: Run) -> None:
-    """Three times the reads that the cluster carries in a closed loop, or --rate."""
+    """Three times the reads that the cluster carries in a closed loop, or --rate; then for 10 s."""
     with run.start_cluster() as testbed:
         # Moved slots would count as restored bytes.
         testbed.run_command("cluster", "set", "--rebalance=off")
@@ -178,6 +195,7 @@ def run_overload(run: Run) -> None:
         run.summary["fraction_of_peak"] = overload["read_rate"] / peak["read_rate"]
         restored_bytes = testbed.get_status()["repair"]["restored_bytes"] - initial_bytes
         run.summary["needless_repair_mb"] = restored_bytes / 1e6
+        measure_recovery(run, testbed, peak["read_rate"] / 2, rate)
 
 
 def run_ingest(run: Run) -> None:
@@ -201,6 +219,27 @@ def run_cold_queries(run: Run) -> None:
     from testbed import cold_queries
 
     cold_queries.run_scenario(run)
+
+
+def run_crowd(run: Run) -> None:
+    """5,000 callers of one window, and one beside stalled downloads; needs numpy and pymseed."""
+    from testbed import crowd
+
+    crowd.run_scenario(run)
+
+
+def run_greedy(run: Run) -> None:
+    """299 light access keys beside one with thousands of connections; needs boto3."""
+    from testbed import callers
+
+    callers.run_greedy(run)
+
+
+def run_downloads(run: Run) -> None:
+    """100 downloads of 80 MiB from one gateway, with the default settings of boto3."""
+    from testbed import callers
+
+    callers.run_downloads(run)
 
 
 def run_command(run: Run) -> None:
@@ -231,6 +270,9 @@ SCENARIOS = {
     "ingest": Scenario(run_ingest),
     "fdsn": Scenario(run_time_queries, seconds=10),
     "fdsn-cold": Scenario(run_cold_queries),
+    "crowd": Scenario(run_crowd),
+    "greedy": Scenario(run_greedy, seconds=20),
+    "downloads": Scenario(run_downloads),
     "quake": Scenario(run_quake, seconds=15, node_count=180),
     "disk-cache": Scenario(run_disk_cache, seconds=15),
     "exec": Scenario(run_command),

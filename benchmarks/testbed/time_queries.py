@@ -51,8 +51,10 @@ def store_files(testbed: Testbed, prefix: str, contents: Iterable[bytes]) -> Non
 
 
 @contextmanager
-def start_archive(run: Run, dataset: Dataset, cache_size: int) -> Iterator[Testbed]:
-    with run.start_cluster(has_dataset=False, cache_size=str(cache_size)) as testbed:
+def start_archive(
+    run: Run, dataset: Dataset, cache_size: int, **settings: str
+) -> Iterator[Testbed]:
+    with run.start_cluster(False, cache_size=str(cache_size), **settings) as testbed:
         # Moves of slots would add to the costs.
         testbed.run_command("cluster", "set", "--rebalance=off")
         testbed.run_command("bucket", "create", BUCKET)

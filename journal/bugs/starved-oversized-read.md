@@ -6,4 +6,4 @@ read-ahead took memory without looking at the queue. Even reads of one byte wait
 Read-ahead now gets no memory while any request waits. Two related defects are fixed with it: keys that held equally much were served in the order of a hash table
 instead of arrival, and a waiter that gave up did not admit the smaller ones behind it until some memory was freed. The cost is less read-ahead under memory pressure.
 
-The tests are `oversized_waiter_is_overtaken_by_neither_read_ahead_nor_later_waiters` and `cancelled_waiter_admits_those_behind_it`. I saw both fail without the fix.
+The tests are `oversized_waiter_is_overtaken_by_neither_read_ahead_nor_later_waiters` and `cancelled_waiter_admits_those_of_its_caller_that_it_held_back`. I saw both fail without the fix.

@@ -1,13 +1,14 @@
-//! Shares the connection limit of an endpoint between client addresses.
+//! Shares the connection limit of an endpoint between callers.
 //!
-//! At the limit, a new connection replaces an idle one of the address that has the most, provided that
-//! its own address has fewer. So one client can use the whole limit only while no other needs it.
+//! A connection counts for the caller of its last request, and at first for its address. At the limit,
+//! a new one replaces one of the caller that has the most, provided that its own address has fewer. So
+//! one caller can use the whole limit only while no other needs it.
 
 use std::collections::{BTreeMap, HashMap};
-use std::net::IpAddr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
 
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 /// The replaced connections that may still be open, as for the end of a response.
@@ -21,42 +22,55 @@ pub(crate) struct ConnectionLimit {
 
 #[derive(Default)]
 struct ConnectionTable {
-    /// By address, and then in the order of admission. No inner map is empty.
-    connections: HashMap<IpAddr, BTreeMap<u64, Arc<ConnectionState>>>,
+    /// By caller, and then in the order of admission. No inner map is empty.
+    connections: HashMap<Arc<str>, BTreeMap<u64, Arc<ConnectionState>>>,
     count: usize,
     /// The open connections that have left `connections`.
     replaced_count: usize,
     next_id: u64,
 }
 
+#[derive(Default)]
 struct ConnectionState {
     has_request: AtomicBool,
+    /// Whether the request can still be answered with a refusal.
+    is_refusable: AtomicBool,
     has_had_request: AtomicBool,
+    replacement: CancellationToken,
     closure: CancellationToken,
 }
 
 impl ConnectionTable {
-    fn remove_connection(&mut self, address: IpAddr, id: u64) -> Option<Arc<ConnectionState>> {
-        let connections = self.connections.get_mut(&address)?;
+    fn insert_connection(&mut self, caller: Arc<str>, id: u64, state: Arc<ConnectionState>) {
+        (self.connections.entry(caller).or_default()).insert(id, state);
+        self.count += 1;
+    }
+
+    fn remove_connection(&mut self, caller: &str, id: u64) -> Option<Arc<ConnectionState>> {
+        let connections = self.connections.get_mut(caller)?;
         let state = connections.remove(&id)?;
         if connections.is_empty() {
-            self.connections.remove(&address);
+            self.connections.remove(caller);
         }
         self.count -= 1;
         Some(state)
     }
 
-    /// Returns the connection that a new one from `address` may replace.
-    fn find_replaceable_connection(&self, address: IpAddr) -> Option<(IpAddr, u64)> {
-        let new_count = self.connections.get(&address).map_or(0, BTreeMap::len) + 1;
-        let candidates = self.connections.iter().filter_map(|(&other, connections)| {
-            let mut entries = connections
-                .iter()
-                .take_while(|_| connections.len() > new_count);
-            let (&id, _) = entries.find(|(_, state)| !state.has_request.load(Ordering::Relaxed))?;
+    /// Returns the connection that a new one of `caller` may replace: the oldest idle one, or else the
+    /// newest with a refusable request.
+    fn find_replaceable_connection(&self, caller: &str) -> Option<(Arc<str>, u64)> {
+        let new_count = self.connections.get(caller).map_or(0, BTreeMap::len) + 1;
+        let larger = (self.connections.iter()).filter(|(_, entries)| entries.len() > new_count);
+        let candidates = larger.filter_map(|(other, connections)| {
+            let (&id, _) = (connections.iter())
+                .find(|(_, state)| !state.has_request.load(Ordering::Relaxed))
+                .or_else(|| {
+                    (connections.iter())
+                        .rfind(|(_, state)| state.is_refusable.load(Ordering::Relaxed))
+                })?;
             Some((connections.len(), other, id))
         });
-        candidates.max().map(|(_, other, id)| (other, id))
+        candidates.max().map(|(_, other, id)| (other.clone(), id))
     }
 }
 
@@ -66,59 +80,59 @@ impl ConnectionLimit {
         Arc::new(Self { max_count, table })
     }
 
-    /// Admits a connection from `address`. `closure` is cancelled if another one replaces it.
+    /// Admits a connection of `caller`. `closure` is cancelled if another one replaces it.
     pub(crate) fn try_admit_connection(
         self: &Arc<Self>,
-        address: IpAddr,
+        caller: &Arc<str>,
         closure: CancellationToken,
     ) -> Option<ConnectionPermit> {
-        let mut table = self.lock_table();
+        let mut table = self.table.lock();
         if table.count >= self.max_count {
             if table.replaced_count >= MAX_REPLACED_COUNT {
                 return None;
             }
-            let (other, id) = table.find_replaceable_connection(address)?;
-            table.remove_connection(other, id)?.closure.cancel();
+            let (other, id) = table.find_replaceable_connection(caller)?;
+            let replaced = table.remove_connection(&other, id)?;
+            replaced.replacement.cancel();
+            replaced.closure.cancel();
             table.replaced_count += 1;
         }
-        let has_request = AtomicBool::new(false);
-        let (id, state) = (
-            table.next_id,
-            Arc::new(ConnectionState {
-                has_request,
-                has_had_request: AtomicBool::new(false),
-                closure,
-            }),
-        );
-        table
-            .connections
-            .entry(address)
-            .or_default()
-            .insert(id, state.clone());
+        let state = Arc::new(ConnectionState {
+            closure,
+            ..Default::default()
+        });
+        let id = table.next_id;
         table.next_id += 1;
-        table.count += 1;
+        table.insert_connection(caller.clone(), id, state.clone());
         Some(ConnectionPermit {
             limit: self.clone(),
-            address,
+            caller: Mutex::new(caller.clone()),
             id,
             state,
         })
-    }
-
-    fn lock_table(&self) -> MutexGuard<'_, ConnectionTable> {
-        self.table.lock().expect("no holder panics")
     }
 }
 
 /// The right of one connection to be served.
 pub(crate) struct ConnectionPermit {
     limit: Arc<ConnectionLimit>,
-    address: IpAddr,
+    caller: Mutex<Arc<str>>,
     id: u64,
     state: Arc<ConnectionState>,
 }
 
 impl ConnectionPermit {
+    pub(crate) fn assign_caller(&self, name: &str) {
+        let mut caller = self.caller.lock();
+        if **caller != *name {
+            let mut table = self.limit.table.lock();
+            if let Some(state) = table.remove_connection(&caller, self.id) {
+                *caller = name.into();
+                table.insert_connection(caller.clone(), self.id, state);
+            }
+        }
+    }
+
     /// Protects the connection from replacement until the guard is dropped.
     pub(crate) fn start_request(&self) -> RequestGuard {
         self.state.has_request.store(true, Ordering::Relaxed);
@@ -126,20 +140,25 @@ impl ConnectionPermit {
         RequestGuard(self.state.clone())
     }
 
+    /// Suspends that protection during `request`, which must be safe to cancel.
+    pub(crate) async fn run_until_replaced<F: Future>(&self, request: F) -> Option<F::Output> {
+        self.state.is_refusable.store(true, Ordering::Relaxed);
+        let output = self.state.replacement.run_until_cancelled(request).await;
+        self.state.is_refusable.store(false, Ordering::Relaxed);
+        output
+    }
+
     /// Returns whether another connection has replaced this one, and this one has never had a request.
     /// Otherwise the end of its last response may still be unsent.
     pub(crate) fn is_obsolete(&self) -> bool {
-        let table = self.limit.lock_table();
-        let connections = table.connections.get(&self.address);
-        !connections.is_some_and(|connections| connections.contains_key(&self.id))
-            && !self.state.has_had_request.load(Ordering::Relaxed)
+        self.state.replacement.is_cancelled() && !self.state.has_had_request.load(Ordering::Relaxed)
     }
 }
 
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
-        let mut table = self.limit.lock_table();
-        if table.remove_connection(self.address, self.id).is_none() {
+        let mut table = self.limit.table.lock();
+        if (table.remove_connection(self.caller.get_mut(), self.id)).is_none() {
             table.replaced_count -= 1;
         }
     }
@@ -162,7 +181,7 @@ mod tests {
     fn idle_connections_are_replaced_until_the_addresses_have_equal_shares() {
         let limit = ConnectionLimit::new(4);
         let admit_connection = |host: u8| {
-            limit.try_admit_connection([10, 0, 0, host].into(), CancellationToken::new())
+            limit.try_admit_connection(&host.to_string().into(), CancellationToken::new())
         };
         let permits = [1; 4].map(|host| admit_connection(host).unwrap());
         assert!(admit_connection(1).is_none());
@@ -180,14 +199,31 @@ mod tests {
             .map(|permit| permit.state.closure.is_cancelled());
         assert_eq!(closures, [false, true, true, false]);
         drop(permits);
-        assert_eq!(limit.lock_table().count, 2);
+        assert_eq!(limit.table.lock().count, 2);
+    }
+
+    #[tokio::test]
+    async fn waiting_request_of_a_key_gives_way_to_a_connection_from_the_same_address() {
+        let limit = ConnectionLimit::new(3);
+        let admit_connection = || limit.try_admit_connection(&"proxy".into(), Default::default());
+        let permits = [(); 3].map(|()| admit_connection().unwrap());
+        let _requests = permits.each_ref().map(ConnectionPermit::start_request);
+        let mut wait = std::pin::pin!(permits[1].run_until_replaced(std::future::pending::<()>()));
+        assert!(futures::poll!(&mut wait).is_pending());
+        assert!(admit_connection().is_none());
+
+        for permit in &permits {
+            permit.assign_caller("greedy");
+        }
+        assert!(admit_connection().is_some());
+        assert_eq!(wait.await, None);
     }
 
     #[test]
     fn replaced_connections_that_stay_open_are_limited() {
         let limit = ConnectionLimit::new(4 * MAX_REPLACED_COUNT);
         let admit_connection = |host: u8| {
-            limit.try_admit_connection([10, 0, 0, host].into(), CancellationToken::new())
+            limit.try_admit_connection(&host.to_string().into(), CancellationToken::new())
         };
         let admit_all = |host| Vec::from_iter(std::iter::from_fn(|| admit_connection(host)));
         let mut permits = admit_all(1);
@@ -203,7 +239,7 @@ mod tests {
         let admit_connection = |host: u8| {
             let closure = CancellationToken::new();
             limit
-                .try_admit_connection([10, 0, 0, host].into(), closure)
+                .try_admit_connection(&host.to_string().into(), closure)
                 .unwrap()
         };
         let permits = [1; 4].map(admit_connection);

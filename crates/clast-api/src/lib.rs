@@ -3,6 +3,7 @@
 mod accounting;
 mod admin;
 mod admitted;
+mod caller;
 mod connection_limit;
 mod cors;
 mod fdsn;
@@ -11,6 +12,7 @@ mod monitoring;
 mod query;
 mod request_body;
 mod request_id;
+mod retries;
 mod router;
 mod s3;
 mod server;
@@ -18,13 +20,13 @@ mod startup;
 mod tls;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use clast_gateway::Gateway;
 use clast_gateway::status::StartupMonitor;
-use tokio::net::TcpSocket;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -56,6 +58,8 @@ pub struct ApiConfig {
     pub site_endpoints: Vec<SiteEndpoint>,
     /// Which web pages may use the S3 endpoint.
     pub cors: CorsPolicy,
+    /// The reverse proxies whose `X-Forwarded-For` names the client.
+    pub trusted_proxies: Vec<IpAddr>,
     /// Receives a line for each request.
     pub access_log: Option<Arc<AccessLog>>,
     /// How long a client may stay idle, or stall a request or response.
@@ -83,48 +87,48 @@ pub enum ServeError {
     Superseded,
 }
 
-impl ApiConfig {
-    /// Fails if an address is in use or is not local. Connections to both are still refused, so a
-    /// gateway can call this before it waits for its cluster.
-    pub fn check_addresses(&self) -> Result<(), ServeError> {
-        for address in [self.listen, self.admin_listen] {
-            let socket = match address {
-                SocketAddr::V4(_) => TcpSocket::new_v4(),
-                SocketAddr::V6(_) => TcpSocket::new_v6(),
-            };
+/// Fails if `address` is in use or is not local. Connections to it are still refused, so a gateway
+/// can call this before it waits for its cluster.
+pub fn check_address(address: SocketAddr) -> Result<(), ServeError> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4(),
+        SocketAddr::V6(_) => TcpSocket::new_v6(),
+    };
+    socket
+        .and_then(|socket| {
             socket
-                .and_then(|socket| {
-                    socket
-                        .set_reuseaddr(true)
-                        .and_then(|()| socket.bind(address))
-                })
-                .map_err(|source| ServeError::Bind { address, source })?;
-        }
-        Ok(())
-    }
+                .set_reuseaddr(true)
+                .and_then(|()| socket.bind(address))
+        })
+        .map_err(|source| ServeError::Bind { address, source })
+}
 
-    /// Loads the certificate, and serves both addresses until `shutdown` is cancelled. Before
+/// Listens on `address`.
+pub fn bind_address(address: SocketAddr) -> Result<TcpListener, ServeError> {
+    clast_rpc::bind_listener(address).map_err(|source| ServeError::Bind { address, source })
+}
+
+impl ApiConfig {
+    /// Loads the certificate, and serves `s3_listener` and the admin address until `shutdown` is cancelled. Before
     /// [`Endpoints::serve_gateway`], they offer only the status report of `monitor`.
     pub fn open_endpoints(
         self,
+        s3_listener: TcpListener,
         monitor: Arc<StartupMonitor>,
         shutdown: CancellationToken,
     ) -> Result<Endpoints, ServeError> {
-        let bind_address = |address| {
-            clast_rpc::bind_listener(address).map_err(|source| ServeError::Bind { address, source })
-        };
         let server = Arc::new(HttpServer {
             router: Default::default(),
             startup_router: StartupRouter::new(monitor),
             domains: s3::Domains::new(&self.domains),
             cors: self.cors.clone(),
+            trusted_proxies: self.trusted_proxies.clone(),
             access_log: self.access_log.clone(),
             tls: (self.tls.clone().map(TlsFiles::create_server_config)).transpose()?,
             client_timeout: self.client_timeout,
             max_connection_count: self.max_connection_count,
             refusal_count: Default::default(),
         });
-        let s3_listener = bind_address(self.listen)?;
         let admin_listener = bind_address(self.admin_listen)?;
         Ok(Endpoints {
             config: self,

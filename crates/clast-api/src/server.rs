@@ -7,9 +7,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use clast_gateway::admission::run_attempt;
 use clast_tls::TlsStream;
-use http::header::CONNECTION;
-use http::{HeaderValue, Request};
+use http::header::{AUTHORIZATION, CONNECTION};
+use http::{HeaderValue, Method, Request};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -26,9 +27,11 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::accounting::{AccessLog, MeteredBody, RequestRecord, track_requests, update_record};
+use crate::caller::{AnonymousCaller, find_client_address};
 use crate::connection_limit::{ConnectionLimit, ConnectionPermit, MAX_REPLACED_COUNT};
 use crate::cors::{self, CorsPolicy};
 use crate::request_id::RequestId;
+use crate::retries::{insert_retry_delay, parse_attempt_number};
 use crate::router::{Endpoint, Router, find_service};
 use crate::s3::{Domains, ErrorContext};
 use crate::startup::StartupRouter;
@@ -52,6 +55,7 @@ pub(crate) struct HttpServer {
     pub(crate) startup_router: StartupRouter,
     pub(crate) domains: Domains,
     pub(crate) cors: CorsPolicy,
+    pub(crate) trusted_proxies: Vec<IpAddr>,
     pub(crate) access_log: Option<Arc<AccessLog>>,
     pub(crate) tls: Option<Arc<rustls::ServerConfig>>,
     pub(crate) client_timeout: Duration,
@@ -79,10 +83,13 @@ impl HttpServer {
         {
             // A child token has its own lock, which every poll of the connection takes.
             let shutdown = shutdown.child_token();
+            let peer_name = AnonymousCaller::from_address(peer);
             let connection = Connection {
                 server: self.clone(),
                 endpoint,
-                service_permit: limit.try_admit_connection(peer, shutdown.clone()),
+                service_permit: (limit.try_admit_connection(&peer_name.0, shutdown.clone()))
+                    .map(Arc::new),
+                peer_name,
                 shutdown,
             };
             let abort = abort.child_token();
@@ -106,7 +113,7 @@ impl HttpServer {
         }
     }
 
-    /// Adds the request ID and the CORS headers to every response.
+    /// Adds the request ID and the CORS headers to every response, and a retry delay to every refusal.
     async fn handle_request(
         &self,
         connection: &Connection,
@@ -120,20 +127,50 @@ impl HttpServer {
         }
         let has_cors = connection.endpoint == Endpoint::S3;
         let allowed_origin = self.cors.find_allowed_origin(&request, &self.domains);
-        let mut response = if connection.service_permit.is_none() {
-            self.create_refusal(request)
-        } else if has_cors && cors::find_preflight_method(&request).is_some() {
-            self.attach_accounting();
-            let result = cors::answer_preflight(&request, allowed_origin.is_some());
-            ErrorContext::new(&mut request, &self.domains).encode_result(result)
-        } else {
-            self.route_request(connection.endpoint, peer, request).await
+        let attempt_number = parse_attempt_number(request.headers());
+        let mut response = match &connection.service_permit {
+            None => self.create_refusal(&ErrorContext::new(&mut request, &self.domains)),
+            Some(_) if has_cors && cors::find_preflight_method(&request).is_some() => {
+                self.attach_accounting();
+                let result = cors::answer_preflight(&request, allowed_origin.is_some());
+                ErrorContext::new(&mut request, &self.domains).encode_result(result)
+            }
+            Some(permit) => {
+                let service = self.serve_request(connection, permit, peer, request);
+                run_attempt(attempt_number, service).await
+            }
         };
+        insert_retry_delay(&mut response, attempt_number);
         if has_cors {
             cors::insert_headers(&mut response, allowed_origin);
         }
         request_id.insert_header(&mut response);
         response
+    }
+
+    /// Identifies an anonymous caller. Refuses a GET if another connection replaces its own meanwhile.
+    async fn serve_request(
+        &self,
+        connection: &Connection,
+        permit: &ConnectionPermit,
+        peer: IpAddr,
+        mut request: HttpRequest,
+    ) -> HttpResponse {
+        let caller = match find_client_address(peer, request.headers(), &self.trusted_proxies) {
+            address if address == peer => connection.peer_name.clone(),
+            address => AnonymousCaller::from_address(address),
+        };
+        if !request.headers().contains_key(AUTHORIZATION) {
+            permit.assign_caller(&caller.0);
+        }
+        request.extensions_mut().insert(caller);
+        if request.method() != Method::GET {
+            return self.route_request(connection.endpoint, peer, request).await;
+        }
+        let context = ErrorContext::new(&mut request, &self.domains);
+        let service = pin!(self.route_request(connection.endpoint, peer, request));
+        let response = permit.run_until_replaced(service).await;
+        response.unwrap_or_else(|| self.create_refusal(&context))
     }
 
     async fn route_request(
@@ -158,14 +195,14 @@ impl HttpServer {
         }
     }
 
-    fn create_refusal(&self, mut request: HttpRequest) -> HttpResponse {
+    fn create_refusal(&self, context: &ErrorContext<'_>) -> HttpResponse {
         self.refusal_count.inc();
         let limit = self.max_connection_count;
         let error = s3_error!(
             SlowDown,
             "the gateway is at its limit of {limit} connections"
         );
-        let mut response = ErrorContext::new(&mut request, &self.domains).encode_result(Err(error));
+        let mut response = context.encode_result(Err(error));
         response
             .headers_mut()
             .insert(CONNECTION, HeaderValue::from_static("close"));
@@ -199,7 +236,9 @@ struct Connection {
     /// Also cancelled if another connection replaces this one.
     shutdown: CancellationToken,
     /// `None` for a connection beyond the limit.
-    service_permit: Option<ConnectionPermit>,
+    service_permit: Option<Arc<ConnectionPermit>>,
+    /// The caller of an anonymous request that no trusted proxy has forwarded.
+    peer_name: AnonymousCaller,
 }
 
 impl Connection {
@@ -209,7 +248,11 @@ impl Connection {
         let send_timeout_ms = self.server.client_timeout.as_millis().min(i32::MAX as u128);
         set_tcp_user_timeout(&stream, send_timeout_ms as u32)?;
         SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_LENGTH)?;
-        let record = RequestRecord::new(peer, self.server.access_log.clone());
+        let record = RequestRecord::new(
+            peer,
+            self.server.access_log.clone(),
+            self.service_permit.clone(),
+        );
         let requests = track_requests(record, async {
             let Some(config) = self.server.tls.clone() else {
                 return self.serve_requests(stream, peer).await;
@@ -252,7 +295,7 @@ impl Connection {
         let service = service_fn(move |request| async move {
             let guard = self
                 .service_permit
-                .as_ref()
+                .as_deref()
                 .map(ConnectionPermit::start_request);
             let response = server.handle_request(self, peer, request).await;
             Ok::<_, Infallible>(MeteredBody::wrap_response(response, guard))

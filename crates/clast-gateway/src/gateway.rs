@@ -10,6 +10,7 @@ use clast_maintenance::release::RangeReleaser;
 use clast_metadata::ClusterView;
 use clast_objects::Objects;
 use clast_recovery::{RestrictionSender, VolumeFinalizer};
+use clast_runtime::admission::Admission;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::worker::TaskGroup;
 use clast_stripes::pending::{AbandonedChunks, queue_abandoned_chunks};
@@ -37,6 +38,7 @@ pub struct Gateway {
     pub(crate) needs_restart: Arc<AtomicBool>,
     pub(crate) abandoned_chunks: AbandonedChunks,
     pub(crate) accounting: Arc<Accounting>,
+    pub(crate) admission: Admission,
     pub(crate) reader: Reader,
     pub(crate) objects: Objects,
     pub(crate) waveforms: Arc<Waveforms>,
@@ -55,6 +57,11 @@ pub struct Gateway {
 }
 
 impl Gateway {
+    /// Returns the queue in which all requests wait.
+    pub fn admission(&self) -> &Admission {
+        &self.admission
+    }
+
     /// Makes `ok-to-stop` disregard this gateway, which only finishes its requests. Returns at once.
     pub fn announce_stop(&self) {
         let cluster = self.cluster.clone();

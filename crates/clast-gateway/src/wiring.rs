@@ -13,6 +13,7 @@ use clast_recovery::{
     check_volume_marks, create_mark_sender, create_reconciler, create_revocation_collector,
     create_withdrawal_collector,
 };
+use clast_runtime::admission::{Admission, MemoryLimits};
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::damage::DamageReporter;
@@ -57,9 +58,15 @@ pub(crate) fn start_gateway(
     };
 
     // The data path.
+    let read_config = config.get_read_config(cache_listener.is_some());
+    let admission = Admission::new(MemoryLimits {
+        write_data: config.write_memory,
+        ..read_config.compute_memory_limits()
+    });
     let reader = Reader::new(
         cluster.clone(),
-        &config.get_read_config(cache_listener.is_some()),
+        &read_config,
+        admission.clone(),
         peer_health.clone(),
         damage_reporter.clone(),
         &tasks,
@@ -90,6 +97,7 @@ pub(crate) fn start_gateway(
     let writer = Writer::new(
         cluster.clone(),
         &config.get_write_config(),
+        admission.clone(),
         opener,
         &tasks,
         &mut registry,
@@ -111,7 +119,7 @@ pub(crate) fn start_gateway(
         cluster.clone(),
         reader.clone(),
         objects.clone(),
-        peer_health.clone(),
+        admission.clone(),
     ));
 
     // Maintenance and recovery.
@@ -218,6 +226,7 @@ pub(crate) fn start_gateway(
     };
 
     Gateway {
+        admission,
         waveforms,
         buckets: Buckets {
             cluster: cluster.clone(),

@@ -69,6 +69,7 @@ use clast_planner::epochs::MAX_RECOVERY_EPOCH;
 use clast_raft::{ClusterSurvey, GroupId, RaftClient, RaftError};
 pub use clast_raft::{GroupAssessment, QuorumState};
 use clast_rpc::{Bundle, Client, FormatVersion, GatewayKeys, Peer, TransportConfig};
+use clast_runtime::admission::Admission;
 use clast_runtime::certifier::Certifier;
 use clast_runtime::cluster::{
     ClusterHandle, ConnectError, activate_format, get_gateway_keys, get_peer,
@@ -612,6 +613,7 @@ fn create_reader(cluster: &Arc<ClusterHandle>) -> Reader {
     Reader::new(
         cluster.clone(),
         &ReadConfig::default(),
+        Admission::new(ReadConfig::default().compute_memory_limits()),
         PeerHealth::new(cluster, tasks.clone()),
         damage_reporter,
         &tasks,

@@ -5,70 +5,35 @@
 //! a larger one, because queries that each hold a part of the pool would wait for each other.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use clast_runtime::admission::{Admission, AdmissionLimits, Permit};
+use clast_runtime::admission::{Admission, Demand, Permit, Resource};
 use parking_lot::Mutex;
 
 use crate::{WaveformError, Waveforms};
 
-/// Shorter than ObsPy's timeout of 120 s.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(100);
-/// Nothing waits for this pool.
-const SMALL_POOL_LIMITS: AdmissionLimits = AdmissionLimits {
-    total_bytes: 1 << 30,
-    bytes_per_key: 512 << 20,
-    waiters_per_key: 0,
-    queue_timeout: Duration::ZERO,
-};
-const LARGE_POOL_LIMITS: AdmissionLimits = AdmissionLimits {
-    total_bytes: 1536 << 20,
-    // Enough for the largest query.
-    bytes_per_key: 640 << 20,
-    waiters_per_key: SMALL_POOL_LIMITS.bytes_per_key / BASE_BYTES,
-    queue_timeout: QUEUE_TIMEOUT,
-};
-/// Every query holds this much of the small pool, which limits their number.
+/// What a query holds while it waits. It covers the start of its body.
+const REQUEST_BYTES: usize = 32 << 10;
+/// A query that runs holds at least this much, which limits their number.
 const BASE_BYTES: usize = 1 << 20;
 const MAX_SMALL_BYTES: usize = 8 << 20;
 /// Enough for a minute of 1,000 stations.
-const MIN_QUEUED_BYTES: usize = 16 << 20;
+const WIDE_QUERY_BYTES: usize = 16 << 20;
+/// Enough for the largest query.
+const MAX_QUERY_BYTES: usize = 640 << 20;
 const MAX_INDEX_CHANGE_COUNT: usize = 5;
 
-#[derive(Clone)]
-pub(crate) struct QueryAdmission {
-    small_pool: Arc<Admission>,
-    large_pool: Arc<Admission>,
-}
-
-impl QueryAdmission {
-    pub fn new() -> Self {
-        Self {
-            small_pool: Arc::new(Admission::new(SMALL_POOL_LIMITS)),
-            large_pool: Arc::new(Admission::new(LARGE_POOL_LIMITS)),
-        }
-    }
-
-    fn admit_query(&self, access_key: &str) -> Result<QueryPermit, WaveformError> {
-        let permit = QueryPermit {
-            admission: self.clone(),
-            access_key: access_key.into(),
-            memory: Mutex::default(),
-        };
-        permit.reserve_request(BASE_BYTES).map(|()| permit)
-    }
-}
-
 impl Waveforms {
-    /// Admits a waveform query of `access_key`.
-    pub fn admit_query(&self, access_key: &str) -> Result<Arc<QueryPermit>, WaveformError> {
-        self.admission.admit_query(access_key).map(Arc::new)
+    /// Admits a waveform query of `caller`.
+    pub async fn admit_query(&self, caller: &str) -> Result<Arc<QueryPermit>, WaveformError> {
+        QueryPermit::admit(&self.admission, caller)
+            .await
+            .map(Arc::new)
     }
 }
 
 /// Counts as one query, with the memory that it has reserved, until it is dropped.
 pub struct QueryPermit {
-    admission: QueryAdmission,
+    admission: Admission,
     pub(crate) access_key: Arc<str>,
     memory: Mutex<QueryMemory>,
 }
@@ -77,57 +42,68 @@ pub struct QueryPermit {
 struct QueryMemory {
     /// Held until the query ends, even while it is queued.
     request_permits: Vec<Permit>,
-    /// Each with its remaining bytes. They cover `used_bytes` beyond [`BASE_BYTES`].
-    permits: Vec<(Permit, usize)>,
+    /// They cover `used_bytes`.
+    permits: Vec<Permit>,
     used_bytes: usize,
 }
 
 impl QueryMemory {
     fn get_capacity(&self) -> usize {
-        BASE_BYTES
-            + self
-                .permits
-                .iter()
-                .map(|(_, byte_count)| byte_count)
-                .sum::<usize>()
+        self.permits.iter().map(Permit::get_byte_count).sum()
+    }
+}
+
+/// Returns the pool of a query that needs `byte_count` bytes in all.
+fn select_pool(byte_count: usize) -> Resource {
+    match byte_count {
+        ..=MAX_SMALL_BYTES => Resource::SmallQueries,
+        _ => Resource::LargeQueries,
     }
 }
 
 impl QueryPermit {
+    async fn admit(admission: &Admission, caller: &str) -> Result<Self, WaveformError> {
+        let access_key = Arc::from(caller);
+        let demand = Demand::new(Resource::QueryRequests, REQUEST_BYTES);
+        let permit = admission.admit_request(&access_key, demand).await;
+        Ok(Self {
+            admission: admission.clone(),
+            access_key,
+            memory: Mutex::new(QueryMemory {
+                request_permits: vec![permit.ok_or(WaveformError::Overloaded)?],
+                ..Default::default()
+            }),
+        })
+    }
+
     /// Accounts for `byte_count` bytes of the request, until the query ends.
     pub fn reserve_request(&self, byte_count: usize) -> Result<(), WaveformError> {
-        let permit = self
-            .admission
-            .small_pool
-            .try_admit_request(&self.access_key, byte_count);
+        let demand = Demand::new(Resource::QueryRequests, byte_count);
+        let permit = self.admission.try_admit_growth(&self.access_key, demand);
         let permit = permit.ok_or(WaveformError::Overloaded)?;
         self.memory.lock().request_permits.push(permit);
         Ok(())
     }
 
-    /// Runs `plan_query`, and again after queueing whenever [`Self::reserve_memory`] fails in it.
-    /// Unless the query `is_narrow`, it also queues before the first run. A run during which an index
-    /// has changed is repeated too.
+    /// Queues for memory and runs `plan_query`, and again for more whenever [`Self::reserve_memory`] fails
+    /// in it. A run during which an index has changed is repeated too.
     pub(crate) async fn run_with_memory<T, F: Future<Output = Result<T, WaveformError>>>(
         &self,
         is_narrow: bool,
         plan_query: impl Fn() -> F,
     ) -> Result<T, WaveformError> {
-        let max_bytes = LARGE_POOL_LIMITS.bytes_per_key;
-        let mut byte_count = if is_narrow { 0 } else { MIN_QUEUED_BYTES };
+        let mut byte_count = self.choose_initial_bytes(is_narrow);
         let mut index_change_count = 0;
         loop {
             self.shrink_memory(0);
-            if byte_count > 0 {
-                let permit = self
-                    .admission
-                    .large_pool
-                    .admit_request(&self.access_key, byte_count);
-                let permit = permit.await.ok_or(WaveformError::Overloaded)?;
-                self.memory.lock().permits.push((permit, byte_count));
+            if self.memory.lock().get_capacity() < byte_count {
+                self.memory.lock().permits.clear();
+                let demand = Demand::new(select_pool(byte_count), byte_count);
+                let permit = self.admission.admit_request(&self.access_key, demand).await;
+                (self.memory.lock().permits).push(permit.ok_or(WaveformError::Overloaded)?);
             }
             match plan_query().await {
-                Err(WaveformError::Overloaded) if byte_count < max_bytes => {}
+                Err(WaveformError::Overloaded) if byte_count < MAX_QUERY_BYTES => {}
                 Err(WaveformError::IndexChanged) if index_change_count < MAX_INDEX_CHANGE_COUNT => {
                     index_change_count += 1;
                     continue;
@@ -135,7 +111,23 @@ impl QueryPermit {
                 result => return result,
             }
             let used_bytes = self.memory.lock().used_bytes;
-            byte_count = (2 * used_bytes.max(byte_count)).clamp(MIN_QUEUED_BYTES, max_bytes);
+            byte_count = (2 * used_bytes.max(byte_count)).min(MAX_QUERY_BYTES);
+        }
+    }
+
+    /// Slow downloads can fill the pool of large queries for hours. A wide query may turn out to be
+    /// small, so it then starts in the first half of the other pool.
+    fn choose_initial_bytes(&self, is_narrow: bool) -> usize {
+        let get_free_bytes = |pool| self.admission.get_free_bytes(pool);
+        let small_bytes = self.admission.get_limit(Resource::SmallQueries).total_bytes;
+        if is_narrow {
+            BASE_BYTES
+        } else if get_free_bytes(Resource::LargeQueries) < WIDE_QUERY_BYTES
+            && get_free_bytes(Resource::SmallQueries) > small_bytes / 2
+        {
+            MAX_SMALL_BYTES
+        } else {
+            WIDE_QUERY_BYTES
         }
     }
 
@@ -144,15 +136,10 @@ impl QueryPermit {
         let mut memory = self.memory.lock();
         memory.used_bytes += byte_count;
         if let Some(missing_bytes @ 1..) = memory.used_bytes.checked_sub(memory.get_capacity()) {
-            let pool = match memory.used_bytes {
-                ..=MAX_SMALL_BYTES => &self.admission.small_pool,
-                _ => &self.admission.large_pool,
-            };
             let byte_count = missing_bytes.next_multiple_of(BASE_BYTES);
-            let permit = pool.try_admit_request(&self.access_key, byte_count);
-            memory
-                .permits
-                .push((permit.ok_or(WaveformError::Overloaded)?, byte_count));
+            let demand = Demand::new(select_pool(memory.used_bytes), byte_count);
+            let permit = self.admission.try_admit_growth(&self.access_key, demand);
+            (memory.permits).push(permit.ok_or(WaveformError::Overloaded)?);
         }
         Ok(())
     }
@@ -181,17 +168,17 @@ impl QueryPermit {
         self.memory.lock().used_bytes = 0;
     }
 
-    /// Releases all of the query's memory above `retained_bytes`.
+    /// Releases all of the query's memory above `retained_bytes` and the minimum of a query.
     pub fn shrink_memory(&self, retained_bytes: usize) {
         let mut memory = self.memory.lock();
         memory.used_bytes = memory.used_bytes.min(retained_bytes);
-        let mut excess_bytes = memory.get_capacity().saturating_sub(retained_bytes);
-        memory.permits.retain_mut(|(permit, byte_count)| {
-            let released_bytes = excess_bytes.min(*byte_count);
+        let mut excess_bytes =
+            (memory.get_capacity()).saturating_sub(retained_bytes.max(BASE_BYTES));
+        memory.permits.retain_mut(|permit| {
+            let released_bytes = excess_bytes.min(permit.get_byte_count());
             permit.release_bytes(released_bytes);
             excess_bytes -= released_bytes;
-            *byte_count -= released_bytes;
-            *byte_count > 0
+            permit.get_byte_count() > 0
         });
     }
 }
@@ -212,39 +199,63 @@ impl Drop for TemporaryMemory<'_> {
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
+    use std::time::Duration;
 
     use futures::future::try_join_all;
     use futures::{FutureExt, poll};
 
     use super::*;
 
-    const KEY_LIMIT: usize = LARGE_POOL_LIMITS.bytes_per_key;
+    const KEY_LIMIT: usize = 1152 << 20;
 
     async fn start_query(
-        admission: &QueryAdmission,
+        admission: &Admission,
         byte_count: usize,
     ) -> Result<QueryPermit, WaveformError> {
-        let permit = admission.admit_query("key")?;
+        let permit = QueryPermit::admit(admission, "key").await?;
         permit
             .run_with_memory(true, || async { permit.reserve_memory(byte_count) })
             .await?;
         Ok(permit)
     }
 
-    #[test]
-    fn key_at_its_limit_is_refused_until_a_query_ends() {
-        let admission = QueryAdmission::new();
-        let mut permits = Vec::from_iter(std::iter::from_fn(|| admission.admit_query("busy").ok()));
-        assert_eq!(permits.len(), 512);
-        assert!(admission.admit_query("other").is_ok());
-        permits.pop();
-        assert!(admission.admit_query("busy").is_ok());
+    #[tokio::test(start_paused = true)]
+    async fn thousands_of_wide_queries_wait_without_delaying_a_narrow_one() {
+        let admission = Admission::new(Default::default());
+        let run_query = async |caller: String, is_narrow| {
+            let permit = QueryPermit::admit(&admission, &caller).await?;
+            let result = permit.run_with_memory(is_narrow, || async { Ok(()) }).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            result
+        };
+        let wide_queries = try_join_all((0..5000).map(|index| run_query(index.to_string(), false)));
+        let narrow_query = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            tokio::time::timeout(
+                Duration::from_millis(1001),
+                run_query("narrow".into(), true),
+            )
+            .await
+        };
+        let results = tokio::join!(wide_queries, narrow_query);
+        assert!(matches!(results, (Ok(_), Ok(Ok(())))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn wide_query_with_a_small_answer_passes_a_full_pool_of_large_ones() {
+        let admission = Admission::new(Default::default());
+        let demand = Demand::new(Resource::LargeQueries, 1536 << 20);
+        let _downloads = admission.try_admit_growth(&"slow".into(), demand).unwrap();
+        let permit = QueryPermit::admit(&admission, "key").await.unwrap();
+        let query = permit.run_with_memory(false, || async { permit.reserve_memory(4 << 20) });
+        query.now_or_never().unwrap().unwrap();
     }
 
     #[tokio::test(start_paused = true)]
     async fn exhausted_memory_delays_only_large_queries() {
-        let admission = QueryAdmission::new();
-        let first = start_query(&admission, KEY_LIMIT).await.unwrap();
+        let admission = Admission::new(Default::default());
+        let first = start_query(&admission, KEY_LIMIT / 2).await.unwrap();
+        let _other = start_query(&admission, KEY_LIMIT / 2).await.unwrap();
         assert!(start_query(&admission, MAX_SMALL_BYTES + 1).await.is_err());
         let mut second = Box::pin(start_query(&admission, MAX_SMALL_BYTES + 1));
         assert!(poll!(&mut second).is_pending());
@@ -254,16 +265,16 @@ mod tests {
                 .unwrap()
                 .is_ok()
         );
-        first.shrink_memory(KEY_LIMIT / 2);
+        first.shrink_memory(KEY_LIMIT / 4);
         assert!(second.await.is_ok());
     }
 
     #[tokio::test(start_paused = true)]
     async fn queries_that_grow_together_all_finish_within_the_limit() {
-        const STEP_BYTES: usize = KEY_LIMIT / 10;
-        let (admission, total_bytes) = (QueryAdmission::new(), Cell::new(0));
+        const STEP_BYTES: usize = MAX_QUERY_BYTES / 10;
+        let (admission, total_bytes) = (Admission::new(Default::default()), Cell::new(0));
         let run_query = async || {
-            let permit = admission.admit_query("key")?;
+            let permit = QueryPermit::admit(&admission, "key").await?;
             let plan_query = || async {
                 let (mut byte_count, mut result) = (0, Ok(()));
                 for _ in 0..7 {
@@ -283,8 +294,8 @@ mod tests {
         };
         try_join_all((0..300).map(|_| run_query())).await.unwrap();
         assert_eq!(
-            admission.large_pool.get_free_bytes(),
-            LARGE_POOL_LIMITS.total_bytes
+            admission.get_free_bytes(Resource::LargeQueries),
+            admission.get_limit(Resource::LargeQueries).total_bytes
         );
     }
 }

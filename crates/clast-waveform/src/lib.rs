@@ -11,7 +11,7 @@
 //! | `search` | Finds the files that a query touches |
 //! | `finality` | Ensures that the answer for a past time never changes |
 //! | `sections` | Loads their manifests and the indices of their channels |
-//! | `read_queue` | Limits the disk requests of large queries |
+//! | `read_queue` | Keeps the reads of small queries from waiting behind large ones |
 //! | `plan`, `batch`, `records`, `merge` | Choose the blocks, combine them into reads, and merge their records |
 //! | `answer_length` | Limits the length of an answer after trimming and conversion |
 //! | `availability` | Lists the times that have samples |
@@ -54,7 +54,6 @@ use clast_mseed::{Channel, ConversionError, Time};
 use clast_objects::{ObjectError, Objects};
 use clast_runtime::admission::Admission;
 use clast_runtime::cluster::ClusterHandle;
-use clast_runtime::peers::PeerHealth;
 use clast_stripes::read::Reader;
 use tokio::sync::{Mutex, Semaphore};
 
@@ -81,11 +80,9 @@ pub struct Waveforms {
     cluster: Arc<ClusterHandle>,
     reader: Reader,
     objects: Objects,
-    peer_health: PeerHealth,
-    admission: admission::QueryAdmission,
+    admission: Admission,
     batcher: SearchBatcher,
     sections: sections::SectionLoader,
-    read_queue: Arc<Admission>,
     read_ahead_permits: Arc<Semaphore>,
     /// Lets concurrent queries share the commands that make their times final.
     finalization_lock: Mutex<()>,
@@ -98,20 +95,18 @@ impl Waveforms {
         cluster: Arc<ClusterHandle>,
         reader: Reader,
         objects: Objects,
-        peer_health: PeerHealth,
+        admission: Admission,
     ) -> Self {
         Self {
-            admission: admission::QueryAdmission::new(),
+            admission,
             batcher: SearchBatcher::start(cluster.metadata.clone()),
             sections: sections::SectionLoader::new(),
-            read_queue: read_queue::create_read_queue(),
             read_ahead_permits: Arc::new(Semaphore::new(records::SHARED_BATCH_COUNT)),
             finalization_lock: Mutex::default(),
             pending_changes: pending::PendingChanges::default(),
             cluster,
             reader,
             objects,
-            peer_health,
         }
     }
 
@@ -134,7 +129,7 @@ pub enum WaveformError {
     },
     /// The queries in progress exceed a limit together. A retry may succeed.
     #[error(
-        "the queries in progress use all the memory of this access key or gateway; run fewer at once"
+        "the queries in progress use all the memory of this caller or gateway; run fewer at once"
     )]
     Overloaded,
     /// A selected miniSEED 3 record has no version 2 form.

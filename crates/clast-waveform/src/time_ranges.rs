@@ -169,7 +169,7 @@ impl Waveforms {
     ) -> Result<(Vec<FoundFile>, Option<RangeCursor>), WaveformError> {
         let started_at = cursor.map_or_else(Timestamp::now, |cursor| cursor.started_at);
         (self.cluster.metadata).require_format(FormatVersion::TIME_RANGES)?;
-        let permit = self.admit_query(access_key)?;
+        let permit = self.admit_query(access_key).await?;
         if cursor.is_none() {
             self.wait_for_range_changes(selector).await?;
         }

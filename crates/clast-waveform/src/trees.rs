@@ -171,7 +171,7 @@ impl Waveforms {
                 (first_sequence, retry_time) = (0, Instant::now() + UNREADABLE_ROW_INTERVAL);
             }
             if self.is_assigned(shard)
-                && let Ok(permit) = self.admit_query(INTERNAL_ACCESS_KEY)
+                && let Ok(permit) = self.admit_query(INTERNAL_ACCESS_KEY).await
             {
                 let load_spans = |row| self.load_row_spans(row, &permit).boxed();
                 let (metadata, start_time) = (&self.cluster.metadata, Instant::now());

@@ -15,6 +15,7 @@ use s3s::{HttpRequest, HttpResponse};
 use tokio::sync::oneshot;
 
 use super::AccessLog;
+use crate::connection_limit::ConnectionPermit;
 use crate::request_id::RequestId;
 
 static LOGGED_HEADERS: [HeaderName; 3] = [
@@ -38,6 +39,7 @@ pub(crate) struct RequestRecord {
     /// `None` until the gateway has started.
     accounting: Option<Arc<Accounting>>,
     access_log: Option<Arc<AccessLog>>,
+    connection: Option<Arc<ConnectionPermit>>,
     pub(super) client: IpAddr,
     /// `None` between requests, and for requests that are neither counted nor logged.
     request: Option<RequestStart>,
@@ -91,10 +93,15 @@ fn replace_text(buffer: &mut String, text: &str) {
 }
 
 impl RequestRecord {
-    pub(crate) fn new(client: IpAddr, access_log: Option<Arc<AccessLog>>) -> Self {
+    pub(crate) fn new(
+        client: IpAddr,
+        access_log: Option<Arc<AccessLog>>,
+        connection: Option<Arc<ConnectionPermit>>,
+    ) -> Self {
         Self {
             accounting: None,
             access_log,
+            connection,
             client: client.to_canonical(),
             request: None,
             progress: Progress::default(),
@@ -138,6 +145,9 @@ impl RequestRecord {
 
     /// Attributes the request to `key`, whose signature must have been verified.
     pub(crate) fn set_access_key(&mut self, key: &AccessKey) {
+        if let Some(connection) = &self.connection {
+            connection.assign_caller(&key.id);
+        }
         replace_text(&mut self.text.access_key, &key.id);
         replace_text(&mut self.usage_key.identity, key.get_identity());
         self.progress.authentication_duration = self.get_elapsed_time();

@@ -14,6 +14,7 @@ use s3s::{Body, S3Request, S3Result, s3_error};
 use serde::de::DeserializeOwned;
 
 use super::PATH_PREFIX;
+use crate::caller::AnonymousCaller;
 use crate::query::{find_parameter, parse_parameters};
 use crate::s3::auth::{Requirement, authorize_request};
 use crate::s3::is_common_parameter;
@@ -52,6 +53,10 @@ impl<'a> AdminRequest<'a> {
             unused_parameters: Mutex::new(names),
             signed: request.map_input(|_| body),
         })
+    }
+
+    pub fn get_anonymous_caller(&self) -> &str {
+        AnonymousCaller::get_name(&self.signed.extensions)
     }
 
     pub fn method(&self) -> &str {

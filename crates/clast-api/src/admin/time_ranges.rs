@@ -10,7 +10,6 @@ use futures::FutureExt;
 use s3s::{HttpResponse, S3ErrorCode, S3Result, s3_error};
 
 use super::{AdminRequest, encode_report};
-use crate::fdsn::ANONYMOUS_ACCESS_KEY;
 use crate::s3::auth::Requirement;
 use crate::s3::error::{MapS3Error, ToErrorCode};
 use crate::s3::lookup::require_bucket;
@@ -23,8 +22,8 @@ pub(super) async fn find_files(request: &AdminRequest<'_>) -> S3Result<HttpRespo
     let (gateway, bucket) = (request.gateway, request.get_parameter("bucket")?);
     let is_anonymous = !request.is_signed()
         && (gateway.buckets().allows_anonymous_read(&bucket).await).map_s3_error()?;
-    let access_key = match is_anonymous {
-        true => ANONYMOUS_ACCESS_KEY.to_owned(),
+    let caller = match is_anonymous {
+        true => request.get_anonymous_caller().to_owned(),
         false => (request.authorize(Requirement::ReadObjects(&bucket)).await?).id,
     };
     require_bucket(gateway, &bucket).await?;
@@ -43,7 +42,7 @@ pub(super) async fn find_files(request: &AdminRequest<'_>) -> S3Result<HttpRespo
     request.reject_unused_parameters()?;
     request.reject_repeated_parameters()?;
     let limit = limit.unwrap_or(DEFAULT_LIMIT);
-    let search = (gateway.waveforms()).find_files(&selector, cursor.as_ref(), limit, &access_key);
+    let search = (gateway.waveforms()).find_files(&selector, cursor.as_ref(), limit, &caller);
     let (files, next_cursor) = search.boxed().await.map_s3_error()?;
     encode_report(&RangeReport {
         files,

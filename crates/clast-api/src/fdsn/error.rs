@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use clast_planner::Timestamp;
 use clast_waveform::WaveformError;
-use http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
+use http::header::WWW_AUTHENTICATE;
 use http::{HeaderValue, StatusCode, Uri};
 use s3s::HttpResponse;
 
@@ -85,9 +85,6 @@ impl FdsnError {
         *response.status_mut() = self.status;
         let headers = response.headers_mut();
         headers.extend(self.challenge.map(|value| (WWW_AUTHENTICATE, value)));
-        if self.status == StatusCode::SERVICE_UNAVAILABLE {
-            headers.insert(RETRY_AFTER, 1.into());
-        }
         response
     }
 }

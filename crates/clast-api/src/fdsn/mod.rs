@@ -29,12 +29,12 @@ use self::request::{Query, receive_body};
 use self::service::Service;
 pub use self::station::StationProxy;
 use crate::accounting::{self, update_record};
+use crate::caller::AnonymousCaller;
 use crate::request_id::RequestId;
 
 pub(crate) const PATH_PREFIX: &str = "/fdsnws/";
 
 const TEXT_TYPE: &str = "text/plain; charset=utf-8";
-pub(crate) const ANONYMOUS_ACCESS_KEY: &str = "(anonymous)";
 
 /// A resource that takes a query.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -158,8 +158,11 @@ impl FdsnServices {
         bucket: Option<&str>,
         request: HttpRequest,
     ) -> Result<HttpResponse, FdsnError> {
-        let access_key = key.as_ref().map_or(ANONYMOUS_ACCESS_KEY, |key| &key.id);
-        let permit = self.gateway.waveforms().admit_query(access_key)?;
+        let caller = match &key {
+            Some(key) => &key.id,
+            None => AnonymousCaller::get_name(request.extensions()),
+        };
+        let permit = self.gateway.waveforms().admit_query(caller).await?;
         let http_version = request.version();
         let uri = request.uri().clone();
         let body = receive_body(request, Some(&permit)).await?;

@@ -17,7 +17,7 @@ use crate::query::parse_parameters;
 
 const MAX_BODY_LENGTH: usize = 4 << 20;
 /// The base reservation of a query covers this much of its body.
-const UNRESERVED_BODY_LENGTH: usize = 64 << 10;
+const UNRESERVED_BODY_LENGTH: usize = 16 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_LINE_COUNT: usize = 50_000;
 const MAX_PATTERN_LENGTH: usize = 64;

@@ -12,7 +12,7 @@ use s3s::{Body, S3ErrorCode, S3Request, S3Result, dto, s3_error};
 
 use super::checksum::{Algorithm, BodyDigests, ChecksumVerifier};
 use super::error::{MapS3Error, ToErrorCode};
-use super::{MAX_XML_BODY_LENGTH, get_access_key, get_header};
+use super::{MAX_XML_BODY_LENGTH, get_caller, get_header};
 use crate::accounting::{limit_upload_rate, update_record};
 use crate::request_body::BodyMonitor;
 
@@ -83,7 +83,7 @@ pub(super) async fn receive_body<T>(
         .map_err(|error| BodyError(error.to_string()));
     let (content, verifier) = gateway
         .objects()
-        .write_content(stream, size, target, get_access_key(request), verifier)
+        .write_content(stream, size, target, get_caller(request), verifier)
         .await
         .map_s3_error()?;
     let trailers = request

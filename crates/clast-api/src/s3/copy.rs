@@ -22,7 +22,7 @@ use super::error::MapS3Error;
 use super::lookup::{check_version, require_bucket, require_manifest};
 use super::multipart::{PartTarget, parse_upload_ref};
 use super::tagging::parse_tags;
-use super::{get_access_key, get_header};
+use super::{get_caller, get_header};
 
 pub(super) async fn copy_object(
     gateway: &Gateway,
@@ -53,7 +53,7 @@ pub(super) async fn copy_object(
                 gateway,
                 &source,
                 Algorithm::parse(name.as_str())?,
-                get_access_key(&request),
+                get_caller(&request),
             )
             .await?
         }
@@ -95,7 +95,7 @@ pub(super) async fn copy_part(
     let verifier = ChecksumVerifier::new(&HeaderMap::new(), target.algorithm)?;
     let copy = gateway
         .objects()
-        .copy_content(&source, range, get_access_key(&request), verifier);
+        .copy_content(&source, range, get_caller(&request), verifier);
     let (content, verifier) = copy.await.map_s3_error()?;
     let digests = verifier.verify(content.md5, &HeaderMap::new())?;
     let fields = digests

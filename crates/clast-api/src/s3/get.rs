@@ -20,7 +20,7 @@ use super::conditions::{check_preconditions, is_not_modified, is_range_applicabl
 use super::error::{ErrorDetails, MapS3Error, create_custom_error};
 use super::lookup::{check_version, require_manifest_and_status};
 use super::tagging::insert_tag_headers;
-use super::{get_access_key, get_header};
+use super::{get_caller, get_header};
 use crate::accounting::update_record;
 use crate::query::find_parameter;
 
@@ -47,7 +47,7 @@ pub(super) async fn get_object(
             manifest.stripes.clone(),
             range,
             range_end,
-            get_access_key(&request),
+            get_caller(&request),
         )
         .await
         .map_s3_error()?;

@@ -2,54 +2,48 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
-use clast_gateway::admission::{Admission, AdmissionLimits, Permit};
+use clast_gateway::admission::{Admission, Demand, Permit, Resource};
 use s3s::{HttpResponse, S3Error, S3Response, S3Result, s3_error, xml};
 
 use super::list::MAX_PAGE_SIZE;
 use super::xml_text::compute_escaped_length;
 use crate::admitted::attach_permit;
 
-const LIMITS: AdmissionLimits = AdmissionLimits {
-    total_bytes: 128 << 20,
-    bytes_per_key: 96 << 20,
-    waiters_per_key: 1024,
-    queue_timeout: Duration::from_secs(5),
-};
 /// Covers an entry with the longest key, unless that must be escaped.
 const ENTRY_LENGTH: usize = 1536;
 
 /// Clones share the budget.
 #[derive(Clone)]
-pub(super) struct ListingBudget(Arc<Admission>);
+pub(super) struct ListingBudget(Admission);
 
 /// The extension of a response that [`ListingBudget::run_listing`] has admitted.
 struct ListingReservation {
-    access_key: Arc<str>,
+    caller: Arc<str>,
     length: usize,
     /// They cover `length` bytes in all.
     permits: Vec<Permit>,
 }
 
 impl ListingBudget {
-    pub(super) fn new() -> Self {
-        Self(Arc::new(Admission::new(LIMITS)))
+    pub(super) fn new(admission: Admission) -> Self {
+        Self(admission)
     }
 
-    /// Runs `listing` once the share of `access_key` has room for its `page_size` entries.
+    /// Runs `listing` once the share of `caller` has room for its `page_size` entries.
     pub(super) async fn run_listing<T: xml::Serialize>(
         &self,
-        access_key: Arc<str>,
+        caller: Arc<str>,
         page_size: Option<i32>,
         listing: impl Future<Output = S3Result<T>>,
     ) -> S3Result<S3Response<T>> {
         let entry_count = page_size.map_or(MAX_PAGE_SIZE, |size| size.max(1) as usize);
         let length = entry_count.min(MAX_PAGE_SIZE) * ENTRY_LENGTH;
-        let permit = self.0.admit_request(&access_key, length).await;
+        let demand = Demand::new(Resource::Listings, length);
+        let permit = self.0.admit_request(&caller, demand).await;
         let permit = permit.ok_or_else(create_overload_error)?;
         let mut reservation = ListingReservation {
-            access_key,
+            caller,
             length,
             permits: vec![permit],
         };
@@ -83,8 +77,8 @@ impl ListingBudget {
         length: usize,
     ) -> S3Result<()> {
         if length > reservation.length {
-            let excess_length = length - reservation.length;
-            let permit = (self.0).try_admit_request(&reservation.access_key, excess_length);
+            let demand = Demand::new(Resource::Listings, length - reservation.length);
+            let permit = (self.0).try_admit_growth(&reservation.caller, demand);
             reservation
                 .permits
                 .push(permit.ok_or_else(create_overload_error)?);
@@ -145,7 +139,7 @@ mod tests {
             contents: Some(vec![object; MAX_PAGE_SIZE]),
             ..Default::default()
         };
-        let budget = ListingBudget::new();
+        let budget = ListingBudget::new(Admission::new(Default::default()));
         let list_page = || budget.run_listing("key".into(), None, async { Ok(page.clone()) });
         let mut responses = Vec::new();
         for _ in 0..page_count {

@@ -57,6 +57,7 @@ use self::operations::Operations;
 use self::routes::CustomRoutes;
 pub(crate) use self::signature_v2::verify_signature_v2;
 pub(crate) use self::unsupported::is_common_parameter;
+use crate::caller::AnonymousCaller;
 use crate::request_body::BodyMonitor;
 
 /// A completion that lists 10,000 parts with SHA-512 checksums takes under 3 MiB.
@@ -82,7 +83,7 @@ impl SignedService {
         let mut config = S3Config::default();
         config.xml_max_body_size = MAX_XML_BODY_LENGTH;
         let config = Arc::new(StaticConfigProvider::new(Arc::new(config)));
-        let listings = ListingBudget::new();
+        let listings = ListingBudget::new(gateway.admission().clone());
         let create_builder = || {
             let mut builder = S3ServiceBuilder::new(Operations {
                 gateway: gateway.clone(),
@@ -159,9 +160,12 @@ async fn call_service(service: &S3Service, request: HttpRequest) -> S3Result<Htt
     result.map_err(|error| s3_error!(InternalError, "{}", StdError::from(error)))
 }
 
-/// Returns the key whose share of the memory `request` uses. Anonymous requests have one share.
-fn get_access_key<T>(request: &s3s::S3Request<T>) -> &str {
-    (request.credentials.as_ref()).map_or("", |credentials| &credentials.access_key)
+/// Returns the caller whose share of the gateway `request` uses.
+fn get_caller<T>(request: &s3s::S3Request<T>) -> &str {
+    match &request.credentials {
+        Some(credentials) => &credentials.access_key,
+        None => AnonymousCaller::get_name(&request.extensions),
+    }
 }
 
 /// Returns the first value of the header `name` if it is valid UTF-8.

@@ -11,9 +11,7 @@ use super::addressing::Domains;
 use super::layout::{SiteEndpoint, get_layout};
 use super::listing_budget::ListingBudget;
 use super::utf8_headers::restore_request;
-use super::{
-    bucket, copy, delete, get, get_access_key, get_attributes, list, multipart, put, tagging,
-};
+use super::{bucket, copy, delete, get, get_attributes, get_caller, list, multipart, put, tagging};
 use crate::query::find_parameter;
 
 pub(super) struct Operations {
@@ -88,11 +86,9 @@ impl S3 for Operations {
         request: S3Request<dto::ListObjectsInput>,
     ) -> S3Result<S3Response<dto::ListObjectsOutput>> {
         let request = restore_request(request);
-        let (access_key, page_size) = (get_access_key(&request).into(), request.input.max_keys);
+        let (caller, page_size) = (get_caller(&request).into(), request.input.max_keys);
         let listing = list::list_objects(&self.gateway, request.input);
-        self.listings
-            .run_listing(access_key, page_size, listing)
-            .await
+        self.listings.run_listing(caller, page_size, listing).await
     }
 
     async fn list_objects_v2(
@@ -100,11 +96,9 @@ impl S3 for Operations {
         request: S3Request<dto::ListObjectsV2Input>,
     ) -> S3Result<S3Response<dto::ListObjectsV2Output>> {
         let request = restore_request(request);
-        let (access_key, page_size) = (get_access_key(&request).into(), request.input.max_keys);
+        let (caller, page_size) = (get_caller(&request).into(), request.input.max_keys);
         let listing = list::list_objects_v2(&self.gateway, request.input);
-        self.listings
-            .run_listing(access_key, page_size, listing)
-            .await
+        self.listings.run_listing(caller, page_size, listing).await
     }
 
     async fn list_multipart_uploads(
@@ -112,11 +106,9 @@ impl S3 for Operations {
         request: S3Request<dto::ListMultipartUploadsInput>,
     ) -> S3Result<S3Response<dto::ListMultipartUploadsOutput>> {
         let request = restore_request(request);
-        let (access_key, page_size) = (get_access_key(&request).into(), request.input.max_uploads);
+        let (caller, page_size) = (get_caller(&request).into(), request.input.max_uploads);
         let listing = list::list_uploads(&self.gateway, request.input);
-        self.listings
-            .run_listing(access_key, page_size, listing)
-            .await
+        self.listings.run_listing(caller, page_size, listing).await
     }
 
     async fn create_multipart_upload(
@@ -201,14 +193,12 @@ impl S3 for Operations {
         request: S3Request<dto::DeleteObjectsInput>,
     ) -> S3Result<S3Response<dto::DeleteObjectsOutput>> {
         let request = restore_request(request);
-        let (access_key, page_size) = (
-            get_access_key(&request).into(),
+        let (caller, page_size) = (
+            get_caller(&request).into(),
             request.input.delete.objects.len().try_into().ok(),
         );
         let listing = delete::delete_objects(&self.gateway, request.input);
-        self.listings
-            .run_listing(access_key, page_size, listing)
-            .await
+        self.listings.run_listing(caller, page_size, listing).await
     }
 
     async fn delete_bucket(

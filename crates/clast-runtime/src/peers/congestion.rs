@@ -11,6 +11,28 @@ use super::disk::{MAX_QUEUE_DELAY, REPORT_LIFETIME};
 /// The mean covers about this many responses.
 const SAMPLE_COUNT: u32 = 64;
 
+/// The mean latency of reads, with its queues.
+#[derive(Default)]
+pub(super) struct LatencyMeter {
+    sample_time: Option<Instant>,
+    sample_count: u32,
+    mean: Duration,
+}
+
+impl LatencyMeter {
+    pub fn record_latency(&mut self, latency: Duration, now: Instant) {
+        self.sample_count = (self.sample_count + 1).min(SAMPLE_COUNT);
+        self.mean = (self.mean * (self.sample_count - 1) + latency) / self.sample_count;
+        self.sample_time = Some(now);
+    }
+
+    /// Returns zero unless there are enough samples, and a recent one.
+    pub fn get_latency(&self, now: Instant) -> Duration {
+        let is_recent = (self.sample_time).is_some_and(|time| now - time < REPORT_LIFETIME);
+        self.mean * u32::from(is_recent && self.sample_count == SAMPLE_COUNT)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct CongestionMeter {
     /// Not for each node, of which a gateway may have had no response before the congestion began.

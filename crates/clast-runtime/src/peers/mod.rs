@@ -40,6 +40,7 @@ pub use self::silence::MAX_SILENCE;
 pub use self::survey::{SlowComponent, SlowReport};
 pub use self::table::{AppendResponse, SILENCE_THRESHOLD};
 use self::table::{HealthTable, compute_network_time};
+use crate::admission::NodeLoad;
 use crate::cluster::{ClusterHandle, get_peer};
 use crate::worker::TaskGroup;
 
@@ -168,6 +169,14 @@ impl PeerHealth {
             .read()
             .link_congestion
             .get_delay(Instant::now())
+    }
+
+    pub fn get_node_load(&self) -> NodeLoad {
+        let (table, now) = (self.0.table.read(), Instant::now());
+        NodeLoad {
+            latency: table.read_latency.get_latency(now),
+            congestion_delay: table.congestion.get_delay(now),
+        }
     }
 
     /// Registers a read of `file` from `node`.

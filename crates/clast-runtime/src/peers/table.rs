@@ -8,7 +8,7 @@ use clast_protocol::IoReport;
 use quick_cache::unsync::Cache;
 use tokio::time::Instant;
 
-use super::congestion::CongestionMeter;
+use super::congestion::{CongestionMeter, LatencyMeter};
 use super::disk::{DiskKey, DiskLoad, DiskRecord};
 use super::fault::{Fault, Role};
 use super::link::{LATE_LAG, Link, Transfer, TypicalLatency, is_long};
@@ -108,6 +108,7 @@ pub(super) struct HealthTable {
     pub congestion: CongestionMeter,
     /// The same without the time at the disks.
     pub link_congestion: CongestionMeter,
+    pub read_latency: LatencyMeter,
     pub silences: SilenceMeter,
     pub transfers: TransferMonitor,
 }
@@ -136,6 +137,7 @@ impl HealthTable {
             typical_probe_latency: Duration::ZERO,
             typical_latencies: Default::default(),
             append_tail: None,
+            read_latency: LatencyMeter::default(),
             congestion: CongestionMeter::default(),
             link_congestion: CongestionMeter::default(),
             silences: SilenceMeter::default(),
@@ -438,6 +440,7 @@ impl HealthTable {
                 compute_network_time(latency, report),
                 now,
             );
+            self.read_latency.record_latency(latency, now);
         }
     }
 

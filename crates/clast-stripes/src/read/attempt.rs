@@ -45,6 +45,8 @@ pub(super) enum AttemptError {
 pub(super) enum ReadOrigin {
     /// The start of a client's request, which is cheap to refuse.
     NewRequest,
+    /// The start of a request whose client has few attempts left.
+    RepeatedRequest,
     /// A later part of a client's request.
     Continuation,
     /// The gateway's own work.

@@ -13,6 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use clast_metadata::StripeList;
+use clast_runtime::admission::Resource;
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -69,7 +70,7 @@ impl Reader {
         stream: ReadStream,
         stripes: StripeList,
         range: Range<u64>,
-        access_key: Arc<str>,
+        caller: Arc<str>,
         send_buffer: SendBuffer,
     ) -> ReadStream {
         let cell = Arc::new(Mutex::new(Some(IdleStream {
@@ -86,7 +87,7 @@ impl Reader {
             remaining: range,
             rate: ClientRate::default(),
             idle_since: Instant::now(),
-            access_key,
+            caller,
             cell,
             send_buffer,
             resume_length: INITIAL_RESUME_LENGTH,
@@ -99,6 +100,7 @@ impl Reader {
         }))
     }
 
+    /// Also renews the limit of the fetches, in case that none of them finishes.
     pub(super) async fn evict_stalled_downloads(self) {
         loop {
             tokio::time::sleep(SWEEP_INTERVAL).await;
@@ -106,7 +108,8 @@ impl Reader {
                 .cells
                 .lock()
                 .retain(|cell| cell.strong_count() > 0);
-            if !self.admission.has_waiters() {
+            (self.admission).update_fetch_limit(self.fetcher.peer_health.get_node_load());
+            if !self.admission.is_awaited(Resource::ReadData) {
                 continue;
             }
             let cells = self.downloads.cells.lock().clone();
@@ -128,7 +131,7 @@ struct Download {
     stream_end: u64,
     rate: ClientRate,
     idle_since: Instant,
-    access_key: Arc<str>,
+    caller: Arc<str>,
     cell: Arc<StreamCell>,
     send_buffer: SendBuffer,
     resume_length: u64,
@@ -170,10 +173,6 @@ impl Download {
         self.stream_end = end.min(start + length);
         let range = start..self.stream_end;
         let segments = self.reader.split_segments(self.stripes.clone(), range)?;
-        Ok(resume_stream(
-            &self.reader,
-            segments,
-            self.access_key.clone(),
-        ))
+        Ok(resume_stream(&self.reader, segments, self.caller.clone()))
     }
 }

@@ -6,6 +6,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use clast_common::retry::sleep_with_jitter;
 use clast_planner::VolumeId;
+use clast_runtime::admission::Permit;
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::damage::DamageReporter;
 use clast_runtime::peers::PeerHealth;
@@ -20,10 +21,9 @@ use super::cache::RunCache;
 use super::disk_cache::DiskCache;
 use super::holders::Holders;
 use super::metrics::ReadMetrics;
-use super::request::RecordSource;
+use super::request::{CONGESTION_THRESHOLD, RecordSource};
 use super::segment::Segment;
 use super::shared_cache::SharedCache;
-use super::shedding::CONGESTION_THRESHOLD;
 use super::window::{ChunkRead, SymbolMap, Window};
 use super::{ReadConfig, ReadError};
 use crate::progress::{MAX_TRANSFER_DURATION, run_while_progressing};
@@ -37,6 +37,8 @@ const FIRST_BYTES_TIMEOUT: Duration = Duration::from_secs(40);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a read that cannot be refused waits for an overload to end, unless other reads progress.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a repeated request waits for that, after its time in the queue.
+const REPEATED_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// The state that all fetches of a gateway share.
@@ -62,7 +64,6 @@ impl Fetcher {
     pub fn new(
         cluster: Arc<ClusterHandle>,
         config: &ReadConfig,
-        recovery_memory_limit: usize,
         peer_health: PeerHealth,
         damage_reporter: DamageReporter,
         registry: &mut Registry,
@@ -81,7 +82,7 @@ impl Fetcher {
             peer_health,
             damage_reporter,
             metrics,
-            budget: RecoveryBudget::new(recovery_memory_limit),
+            budget: RecoveryBudget::new(config.compute_recovery_bytes()),
             cache,
             shared_cache,
             disk_cache: config
@@ -105,26 +106,32 @@ impl Fetcher {
         suspects.count()
     }
 
-    /// Returns the verified bytes of `segment`, in one buffer per symbol.
+    /// Returns the verified bytes of `segment`, in one buffer per symbol. `fetch_permit` is released
+    /// as soon as they have arrived.
     pub async fn read_segment(
         self: Arc<Self>,
         segment: Segment,
         origin: ReadOrigin,
+        fetch_permit: Permit,
     ) -> Result<Vec<Bytes>, ReadError> {
         self.metrics.symbols.inc_by(count_symbols(&segment.reads));
         let start_time = Instant::now();
-        let get_timeout = || match self.peer_health.get_congestion_delay() > CONGESTION_THRESHOLD {
-            true => MAX_TRANSFER_DURATION,
-            false => OVERLOAD_TIMEOUT,
+        let is_congested = || self.peer_health.get_congestion_delay() > CONGESTION_THRESHOLD;
+        let get_timeout = || match origin {
+            ReadOrigin::NewRequest => Duration::ZERO,
+            ReadOrigin::RepeatedRequest => REPEATED_REQUEST_TIMEOUT,
+            _ if is_congested() => MAX_TRANSFER_DURATION,
+            _ => OVERLOAD_TIMEOUT,
         };
         loop {
             match self.get_symbols(&segment.reads, origin).await {
-                Err(ReadError::SlowDown)
-                    if origin != ReadOrigin::NewRequest && start_time.elapsed() < get_timeout() =>
-                {
+                Err(ReadError::SlowDown) if start_time.elapsed() < get_timeout() => {
                     sleep_with_jitter(OVERLOAD_RETRY_DELAY).await;
                 }
-                result => return Ok(segment.assemble_buffers(&result?)),
+                result => {
+                    fetch_permit.finish_fetch(start_time, self.peer_health.get_node_load());
+                    return Ok(segment.assemble_buffers(&result?));
+                }
             }
         }
     }
@@ -241,7 +248,7 @@ impl Fetcher {
         let fetch = (attempt.fetch_symbols()).inspect_ok(|_| source.record_fetch(start_time));
         let fetch = run_while_progressing(deadline, FETCH_TIMEOUT, get_progress_time, fetch);
         let max_duration = match origin {
-            ReadOrigin::NewRequest => FIRST_BYTES_TIMEOUT,
+            ReadOrigin::NewRequest | ReadOrigin::RepeatedRequest => FIRST_BYTES_TIMEOUT,
             _ => MAX_TRANSFER_DURATION,
         };
         match timeout(max_duration, fetch).await {

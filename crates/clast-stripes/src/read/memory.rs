@@ -1,49 +1,45 @@
-//! Divides `read_memory` between its uses, and each use between access keys.
+//! Divides `read_memory` between its uses.
 //!
-//! The uses do not borrow from each other. A read reserves a send buffer, then its data, then
-//! recovery memory, so an earlier use that took all memory would block the reads that hold it.
+//! The uses do not borrow from each other. A read reserves a send buffer and its data, then recovery
+//! memory, so an earlier use that took all memory would block the reads that hold it.
 
-use std::time::Duration;
+use clast_runtime::admission::MemoryLimits;
 
-use clast_runtime::admission::AdmissionLimits;
+use super::ReadConfig;
 
 /// The default grows with the threads, as the achievable read rate does.
 const DEFAULT_BYTES_PER_THREAD: usize = 168 << 20;
 const MIN_DEFAULT_BYTES: usize = 896 << 20;
 
+/// For the segments that are being fetched or await their client.
 const DATA_SHARES: usize = 2;
+/// For the additional records of segments that must be decoded.
 const RECOVERY_SHARES: usize = 1;
+/// For the bytes that connections have taken but not sent.
 const SEND_BUFFER_SHARES: usize = 4;
 
-const MAX_WAITERS_PER_KEY: usize = 1024;
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// Limits whose sum is at most `read_memory`.
-pub(super) struct ReadBudget {
-    /// The segments that are being fetched or await their client.
-    pub data: AdmissionLimits,
-    /// The additional records of segments that must be decoded.
-    pub recovery_bytes: usize,
-    /// The bytes that connections have taken but not sent.
-    pub send_buffers: AdmissionLimits,
+fn compute_share_bytes(read_memory: Option<usize>, thread_count: usize) -> usize {
+    let default_bytes = (thread_count * DEFAULT_BYTES_PER_THREAD).max(MIN_DEFAULT_BYTES);
+    read_memory.unwrap_or(default_bytes) / (DATA_SHARES + RECOVERY_SHARES + SEND_BUFFER_SHARES)
 }
 
-impl ReadBudget {
-    pub fn new(read_memory: Option<usize>, thread_count: usize) -> Self {
-        let default_bytes = (thread_count * DEFAULT_BYTES_PER_THREAD).max(MIN_DEFAULT_BYTES);
-        let share_bytes = read_memory.unwrap_or(default_bytes)
-            / (DATA_SHARES + RECOVERY_SHARES + SEND_BUFFER_SHARES);
-        let create_limits = |total_bytes: usize| AdmissionLimits {
-            total_bytes,
-            bytes_per_key: total_bytes / 4 * 3,
-            waiters_per_key: MAX_WAITERS_PER_KEY,
-            queue_timeout: QUEUE_TIMEOUT,
-        };
-        Self {
-            data: create_limits(DATA_SHARES * share_bytes),
-            recovery_bytes: RECOVERY_SHARES * share_bytes,
-            send_buffers: create_limits(SEND_BUFFER_SHARES * share_bytes),
+impl ReadConfig {
+    /// Returns the limits of reads on the current runtime, and none for writes.
+    pub fn compute_memory_limits(&self) -> MemoryLimits {
+        MemoryLimits {
+            read_data: DATA_SHARES * self.get_share_bytes(),
+            send_buffers: SEND_BUFFER_SHARES * self.get_share_bytes(),
+            write_data: 0,
         }
+    }
+
+    pub(super) fn compute_recovery_bytes(&self) -> usize {
+        RECOVERY_SHARES * self.get_share_bytes()
+    }
+
+    fn get_share_bytes(&self) -> usize {
+        let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
+        compute_share_bytes(self.read_memory, thread_count)
     }
 }
 
@@ -51,26 +47,22 @@ impl ReadBudget {
 mod tests {
     use super::*;
 
-    fn list_limits(read_memory: Option<usize>, thread_count: usize) -> [usize; 3] {
-        let budget = ReadBudget::new(read_memory, thread_count);
-        [
-            budget.data.total_bytes,
-            budget.recovery_bytes,
-            budget.send_buffers.total_bytes,
-        ]
-    }
-
-    #[test]
-    fn limits_add_up_to_the_setting() {
+    #[tokio::test]
+    async fn limits_add_up_to_the_setting() {
         for read_memory in [64 << 10, 28 << 20, 1_000_000_000, 64 << 30] {
-            let total_bytes: usize = list_limits(Some(read_memory), 8).iter().sum();
-            assert!((read_memory - 6..=read_memory).contains(&total_bytes));
+            let config = ReadConfig {
+                read_memory: Some(read_memory),
+                ..Default::default()
+            };
+            let limits = config.compute_memory_limits();
+            let total = limits.read_data + limits.send_buffers + config.compute_recovery_bytes();
+            assert!((read_memory - 6..=read_memory).contains(&total));
         }
     }
 
     #[test]
     fn default_limits_are_those_of_the_benchmarks() {
-        assert_eq!(list_limits(None, 2), [256 << 20, 128 << 20, 512 << 20]);
-        assert_eq!(list_limits(None, 8), [384 << 20, 192 << 20, 768 << 20]);
+        assert_eq!(compute_share_bytes(None, 2), 128 << 20);
+        assert_eq!(compute_share_bytes(None, 8), 192 << 20);
     }
 }

@@ -2,7 +2,6 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `shedding` | Refuses new reads while the cluster is congested |
 //! | `memory` | Divides `read_memory` between data, recoveries and send buffers |
 //! | `segment` | Splits the range into segments of about one stripe |
 //! | `stream` | Yields the segments in order, with bounded read-ahead |
@@ -45,7 +44,6 @@ mod run;
 mod segment;
 mod send_buffer;
 mod shared_cache;
-mod shedding;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -59,7 +57,7 @@ use clast_common::task::start_task;
 use clast_metadata::{ChunkRef, Stripe, StripeList};
 use clast_planner::SiteId;
 use clast_rpc::{Router, TransportConfig};
-use clast_runtime::admission::{Admission, INTERNAL_ACCESS_KEY, Permit};
+use clast_runtime::admission::{Admission, Demand, INTERNAL_ACCESS_KEY, Permit, Resource};
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::damage::DamageReporter;
 use clast_runtime::peers::PeerHealth;
@@ -79,10 +77,7 @@ use self::{
     attempt::ReadOrigin,
     eviction::DownloadRegistry,
     fetch::Fetcher,
-    memory::ReadBudget,
     segment::{Segment, SegmentCursor},
-    send_buffer::SendBuffer,
-    shedding::LoadShedder,
 };
 
 /// A stripe is read in parts if the memory would not hold this many.
@@ -127,10 +122,8 @@ pub struct ReadConfig {
 #[derive(Clone)]
 pub struct Reader {
     fetcher: Arc<Fetcher>,
-    admission: Arc<Admission>,
-    shedder: Arc<LoadShedder>,
+    admission: Admission,
     downloads: Arc<DownloadRegistry>,
-    send_buffers: Arc<Admission>,
     max_segment_length: usize,
 }
 
@@ -139,27 +132,24 @@ impl Reader {
     pub fn new(
         cluster: Arc<ClusterHandle>,
         config: &ReadConfig,
+        admission: Admission,
         peer_health: PeerHealth,
         damage_reporter: DamageReporter,
         tasks: &TaskGroup,
         registry: &mut Registry,
     ) -> Self {
-        let thread_count = tokio::runtime::Handle::current().metrics().num_workers();
-        let budget = ReadBudget::new(config.read_memory, thread_count);
+        let data_bytes = admission.get_limit(Resource::ReadData).total_bytes;
         let reader = Self {
-            send_buffers: Arc::new(Admission::new(budget.send_buffers)),
             fetcher: Arc::new(Fetcher::new(
                 cluster,
                 config,
-                budget.recovery_bytes,
                 peer_health,
                 damage_reporter,
                 registry,
             )),
-            admission: Arc::new(Admission::new(budget.data)),
-            shedder: Arc::new(LoadShedder::new()),
+            admission,
             downloads: Arc::default(),
-            max_segment_length: budget.data.total_bytes / MIN_CONCURRENT_SEGMENTS,
+            max_segment_length: data_bytes / MIN_CONCURRENT_SEGMENTS,
         };
         tasks.spawn(reader.clone().evict_stalled_downloads());
         if let Some(cache) = reader.fetcher.shared_cache.clone() {
@@ -177,7 +167,7 @@ impl Reader {
         Some(cache.create_router(move || health.get_link_delay()))
     }
 
-    /// Streams `range` of `stripes`, on the memory share of `access_key`.
+    /// Streams `range` of `stripes`, on the memory share of `caller`.
     ///
     /// The start of the range is read and verified before this returns, so most failures come before
     /// any response header.
@@ -185,9 +175,9 @@ impl Reader {
         &self,
         stripes: StripeList,
         range: Range<u64>,
-        access_key: &str,
+        caller: &str,
     ) -> Result<ReadStream, ReadError> {
-        (self.open_download(stripes, range, RangeEnd::Closed, access_key)).await
+        (self.open_download(stripes, range, RangeEnd::Closed, caller)).await
     }
 
     /// Like [`Self::read_range`], with a read-ahead that suits `range_end`.
@@ -196,24 +186,21 @@ impl Reader {
         stripes: StripeList,
         range: Range<u64>,
         range_end: RangeEnd,
-        access_key: &str,
+        caller: &str,
     ) -> Result<ReadStream, ReadError> {
-        let access_key = Arc::<str>::from(access_key);
+        let caller = Arc::<str>::from(caller);
         let segments = self.split_segments(stripes.clone(), range.clone())?;
         let (metrics, start_time) = (self.metrics(), Instant::now());
         metrics.requests.inc();
         let open_download = async {
-            let congestion_delay = self.fetcher.peer_health.get_congestion_delay();
-            let opening = (self.shedder.try_admit_read(&access_key, congestion_delay))
-                .ok_or(ReadError::SlowDown)?;
-            let send_buffer = SendBuffer::reserve_bytes(
-                &self.send_buffers,
-                &access_key,
-                range.end - range.start,
-            )?;
-            let stream = stream::open_stream(self, segments, range_end, access_key.clone()).await?;
-            opening.record_success();
-            Ok(self.register_download(stream, stripes, range, access_key, send_buffer))
+            let length = range.end - range.start;
+            let opening = stream::open_stream(self, segments, length, range_end, caller.clone());
+            Ok(match opening.await? {
+                Some((stream, send_buffer)) => {
+                    self.register_download(stream, stripes, range, caller, send_buffer)
+                }
+                None => Box::pin(futures::stream::empty()),
+            })
         };
         let result = open_download.await;
         if let Err(ReadError::SlowDown) = result {
@@ -257,12 +244,10 @@ impl Reader {
     }
 
     /// Succeeds if the holders supply all chunks of `stripe` now, whatever the cache contains.
-    pub async fn check_stripe(&self, stripe: &Stripe, access_key: &str) -> Result<(), ReadError> {
-        let (profile, access_key) = (self.fetcher.cluster.profile, Arc::from(access_key));
-        let permit = self
-            .admission
-            .admit_request(&access_key, stripe.length() as usize)
-            .await;
+    pub async fn check_stripe(&self, stripe: &Stripe, caller: &str) -> Result<(), ReadError> {
+        let (profile, caller) = (self.fetcher.cluster.profile, Arc::from(caller));
+        let demand = Demand::new(Resource::ReadData, stripe.length() as usize);
+        let permit = self.admission.admit_request(&caller, demand).await;
         let _permit = permit.ok_or(ReadError::SlowDown)?;
         let reads = Vec::from_iter(stripe.chunks().iter().map(|&chunk| {
             let length = chunk.address.length as usize;
@@ -283,9 +268,9 @@ impl Reader {
         &self,
         stripes: StripeList,
         range: Range<u64>,
-        access_key: &str,
+        caller: &str,
     ) -> Result<Bytes, ReadError> {
-        let stream = self.read_range(stripes, range, access_key).await?;
+        let stream = self.read_range(stripes, range, caller).await?;
         collect_bytes(stream).await
     }
 
@@ -295,21 +280,18 @@ impl Reader {
         &self,
         stripes: StripeList,
         range: Range<u64>,
-        access_key: &str,
+        caller: &str,
     ) -> Result<(Vec<Bytes>, Permit), ReadError> {
         let segments = Vec::from_iter(self.split_segments(stripes, range)?);
-        let memory_cost = segments.iter().map(Segment::get_memory_cost).sum();
-        let access_key = Arc::from(access_key);
-        let permit = self
-            .admission
-            .admit_continuation(&access_key, memory_cost)
-            .await;
+        let sum_costs = |get_cost: fn(&Segment) -> usize| segments.iter().map(get_cost).sum();
+        let demand = Demand::new(Resource::ReadData, sum_costs(Segment::get_memory_cost))
+            .with_bytes(Resource::Fetches, sum_costs(Segment::compute_fetch_cost));
+        let caller = Arc::from(caller);
+        let mut permit = self.admission.admit_continuation(&caller, demand).await;
         let reads = Vec::from_iter(segments.into_iter().map(|segment| {
-            start_task(
-                self.fetcher
-                    .clone()
-                    .read_segment(segment, ReadOrigin::Internal),
-            )
+            let fetch_permit = permit.split_bytes(Resource::Fetches, segment.compute_fetch_cost());
+            let fetcher = self.fetcher.clone();
+            start_task(fetcher.read_segment(segment, ReadOrigin::Internal, fetch_permit))
         }));
         Ok((try_join_all(reads).await?.concat(), permit))
     }
@@ -319,10 +301,10 @@ impl Reader {
         &self,
         stripes: StripeList,
         range: Range<u64>,
-        access_key: &Arc<str>,
+        caller: &Arc<str>,
     ) -> Result<Bytes, ReadError> {
         let segments = self.split_segments(stripes, range)?;
-        let stream = stream::resume_stream(self, segments, access_key.clone());
+        let stream = stream::resume_stream(self, segments, caller.clone());
         self.metrics().requests.inc();
         collect_bytes(self.metrics().count_stream(stream)).await
     }

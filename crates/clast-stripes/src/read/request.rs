@@ -17,11 +17,12 @@ use tokio::time::Instant;
 
 use super::holders::{Holders, RequestError, RequestResult};
 use super::metrics::ReadMetrics;
-use super::shedding::CONGESTION_THRESHOLD;
 use super::timing::ResponseTiming;
 use super::window::Window;
 use crate::progress::MAX_TRANSFER_DURATION;
 
+/// The cluster is congested while requests to nodes queue for longer than this on average.
+pub(super) const CONGESTION_THRESHOLD: Duration = Duration::from_millis(120);
 /// A disk takes seconds to give up on a bad sector, and the node then tries each block again.
 const BAD_SECTOR_TIMEOUT: Duration = Duration::from_mins(1);
 /// A disk whose reads take this long on average, without their queueing, is faulty and not busy.

@@ -8,6 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use clast_codec::{Hash, Profile};
 use clast_metadata::{Stripe, StripeList};
+use clast_runtime::admission::{Demand, Resource};
 
 use super::{
     ReadError,
@@ -15,6 +16,8 @@ use super::{
 };
 
 const MAX_MERGED_CHUNK_COUNT: usize = 8;
+/// A request for a run counts as this many bytes of fetches, in addition to its own.
+const RUN_COST: usize = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct Segment {
@@ -28,6 +31,17 @@ impl Segment {
     /// Returns the bytes of the touched symbols.
     pub fn get_memory_cost(&self) -> usize {
         self.memory_cost
+    }
+
+    /// Returns the work that the segment causes for the nodes, in bytes.
+    pub fn compute_fetch_cost(&self) -> usize {
+        let symbols = self.reads.iter().fold(0, |set, read| set | read.symbols);
+        self.memory_cost + RUN_COST * symbols.count_ones() as usize
+    }
+
+    pub fn compute_demand(&self) -> Demand {
+        Demand::new(Resource::ReadData, self.memory_cost)
+            .with_bytes(Resource::Fetches, self.compute_fetch_cost())
     }
 
     /// Returns the bytes of the segment in file order, given the `symbols` of its reads.

@@ -2,12 +2,10 @@
 //!
 //! A symbol is a slice of its run, and keeps all of that allocated. So a connection gets copies.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use clast_runtime::admission::{Admission, Permit};
+use clast_runtime::admission::Permit;
 
-use super::{ReadError, window::copy_symbol};
+use super::window::copy_symbol;
 
 /// The write buffer of an HTTP connection, rounded up to whole symbols.
 const SEND_BUFFER_LENGTH: u64 = 512 << 10;
@@ -20,18 +18,16 @@ pub(super) struct SendBuffer {
 }
 
 impl SendBuffer {
-    /// Reserves the buffer of a download of `length` bytes.
-    pub fn reserve_bytes(
-        admission: &Arc<Admission>,
-        access_key: &Arc<str>,
-        length: u64,
-    ) -> Result<Self, ReadError> {
-        let byte_count = length.min(SEND_BUFFER_LENGTH) as usize;
-        let permit = admission.try_admit_request(access_key, byte_count);
-        Ok(Self {
-            _permit: permit.ok_or(ReadError::SlowDown)?,
+    /// Returns the bytes that a download of `length` bytes must reserve.
+    pub fn compute_cost(length: u64) -> usize {
+        length.min(SEND_BUFFER_LENGTH) as usize
+    }
+
+    pub fn new(permit: Permit, length: u64) -> Self {
+        Self {
+            _permit: permit,
             needs_copies: length > SEND_BUFFER_LENGTH,
-        })
+        }
     }
 
     /// Returns `buffer` in a form that the reservation covers.
@@ -46,13 +42,15 @@ impl SendBuffer {
 
 #[cfg(test)]
 mod tests {
-    use super::super::memory::ReadBudget;
+    use clast_runtime::admission::{Admission, Demand, Resource};
+
     use super::*;
 
     #[test]
     fn buffer_of_a_long_download_keeps_no_run_allocated() {
-        let admission = Arc::new(Admission::new(ReadBudget::new(None, 8).send_buffers));
-        let download = SendBuffer::reserve_bytes(&admission, &Arc::from("key"), 1 << 30).unwrap();
+        let demand = Demand::new(Resource::SendBuffers, 1);
+        let permit = Admission::new(Default::default()).try_admit_growth(&"key".into(), demand);
+        let download = SendBuffer::new(permit.unwrap(), 1 << 30);
         let run = Bytes::from(vec![7; 2 << 20]);
         let buffer = download.prepare_buffer(run.slice(..128 << 10));
         assert!(run.is_unique());

@@ -13,7 +13,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use clast_runtime::admission::{Admission, INTERNAL_ACCESS_KEY, Permit};
+use clast_runtime::admission::{
+    Admission, Demand, INTERNAL_ACCESS_KEY, Permit, Resource, get_attempt_number,
+};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -22,6 +24,7 @@ use super::{
     attempt::ReadOrigin,
     fetch::Fetcher,
     segment::{Segment, SegmentCursor},
+    send_buffer::SendBuffer,
 };
 
 /// The shortest segment of an open range. A hard disk reads it in a third of the time of its seek.
@@ -39,40 +42,51 @@ pub enum RangeEnd {
     Open,
 }
 
+/// Returns the stream of `segments`, which have `length` bytes, and its send buffer, unless it is empty.
 pub(super) async fn open_stream(
     reader: &Reader,
     segments: SegmentCursor,
+    length: u64,
     range_end: RangeEnd,
-    access_key: Arc<str>,
-) -> Result<ReadStream, ReadError> {
-    let mut read_ahead = ReadAhead::new(reader, segments, range_end, access_key.clone());
+    caller: Arc<str>,
+) -> Result<Option<(ReadStream, SendBuffer)>, ReadError> {
+    let mut read_ahead = ReadAhead::new(reader, segments, range_end, caller.clone());
     let Some(first_segment) = read_ahead.take_segment() else {
-        return Ok(Box::pin(stream::empty()));
+        return Ok(None);
     };
-    let permit = reader
-        .admission
-        .admit_request(&access_key, first_segment.get_memory_cost())
-        .await
-        .ok_or(ReadError::SlowDown)?;
+    let demand = (first_segment.compute_demand())
+        .with_bytes(Resource::SendBuffers, SendBuffer::compute_cost(length));
+    let permit = reader.admission.admit_request(&caller, demand).await;
+    let mut permit = permit.ok_or(ReadError::SlowDown)?;
+    let send_buffer = SendBuffer::new(permit.split_off(Resource::SendBuffers), length);
     let later_segments = read_ahead.segments.clone();
     read_ahead.fill_window();
     read_ahead.record_consumption(first_segment.get_memory_cost());
-    let origin = read_ahead.get_origin(ReadOrigin::NewRequest);
-    let first_read = reader.fetcher.clone().read_segment(first_segment, origin);
+    let origin = read_ahead.get_origin(match get_attempt_number() {
+        ..=1 => ReadOrigin::NewRequest,
+        _ => ReadOrigin::RepeatedRequest,
+    });
+    let fetch_permit = permit.split_off(Resource::Fetches);
+    let first_read = (reader.fetcher.clone()).read_segment(first_segment, origin, fetch_permit);
     let mut received = vec![(first_read.await?, permit)];
-    received.extend(read_ahead.check_degraded_volumes(later_segments).await?);
+    received.extend(
+        read_ahead
+            .check_degraded_volumes(later_segments, origin)
+            .await?,
+    );
     let first_buffers =
         stream::iter(received).flat_map(|(buffers, permit)| stream_buffers(buffers, permit));
-    Ok(Box::pin(first_buffers.chain(read_ahead.into_stream())))
+    let stream = Box::pin(first_buffers.chain(read_ahead.into_stream()));
+    Ok(Some((stream, send_buffer)))
 }
 
 /// Continues a read whose response has begun, and which therefore cannot be refused.
 pub(super) fn resume_stream(
     reader: &Reader,
     segments: SegmentCursor,
-    access_key: Arc<str>,
+    caller: Arc<str>,
 ) -> ReadStream {
-    Box::pin(ReadAhead::new(reader, segments, RangeEnd::Closed, access_key).into_stream())
+    Box::pin(ReadAhead::new(reader, segments, RangeEnd::Closed, caller).into_stream())
 }
 
 /// Releases `permit` in step with the buffers that the client takes.
@@ -100,8 +114,8 @@ fn adjust_window(window: usize, memory_cost: usize, is_finished: bool) -> usize 
 struct ReadAhead {
     fetcher: Arc<Fetcher>,
     segments: SegmentCursor,
-    admission: Arc<Admission>,
-    access_key: Arc<str>,
+    admission: Admission,
+    caller: Arc<str>,
     pending: VecDeque<PendingSegment>,
     /// No segment starts while this many bytes are pending.
     window: usize,
@@ -121,13 +135,13 @@ impl ReadAhead {
         reader: &Reader,
         segments: SegmentCursor,
         range_end: RangeEnd,
-        access_key: Arc<str>,
+        caller: Arc<str>,
     ) -> Self {
         Self {
             fetcher: reader.fetcher.clone(),
             segments,
             admission: reader.admission.clone(),
-            access_key,
+            caller,
             pending: VecDeque::new(),
             window: INITIAL_WINDOW,
             consumed_length: match range_end {
@@ -142,8 +156,8 @@ impl ReadAhead {
     }
 
     fn peek_segment(&self) -> Option<(Segment, SegmentCursor)> {
-        self.segments
-            .peek_segment((self.consumed_length / 2).max(MIN_SEGMENT_LENGTH))
+        let max_length = (self.consumed_length / 2).max(MIN_SEGMENT_LENGTH);
+        (self.segments).peek_segment(max_length.min(self.admission.get_max_fetch_length()))
     }
 
     fn take_segment(&mut self) -> Option<Segment> {
@@ -154,19 +168,20 @@ impl ReadAhead {
 
     /// Returns `client_origin`, unless the gateway reads for itself.
     fn get_origin(&self, client_origin: ReadOrigin) -> ReadOrigin {
-        if &*self.access_key == INTERNAL_ACCESS_KEY {
+        if &*self.caller == INTERNAL_ACCESS_KEY {
             ReadOrigin::Internal
         } else {
             client_origin
         }
     }
 
-    fn spawn_read(&self, segment: Segment, permit: Permit) -> PendingSegment {
+    fn spawn_read(&self, segment: Segment, mut permit: Permit) -> PendingSegment {
         let (memory_cost, origin) = (
             segment.get_memory_cost(),
             self.get_origin(ReadOrigin::Continuation),
         );
-        let task = tokio::spawn(self.fetcher.clone().read_segment(segment, origin));
+        let fetch_permit = permit.split_off(Resource::Fetches);
+        let task = tokio::spawn((self.fetcher.clone()).read_segment(segment, origin, fetch_permit));
         PendingSegment {
             task: AbortOnDropHandle::new(task),
             memory_cost,
@@ -211,8 +226,8 @@ impl ReadAhead {
             .sum::<usize>()
             < self.window.min(self.consumed_length)
             && let Some((segment, later_segments)) = self.peek_segment()
-            && let cost = segment.get_memory_cost()
-            && let Some(permit) = self.admission.try_admit_read_ahead(&self.access_key, cost)
+            && let demand = segment.compute_demand()
+            && let Some(permit) = self.admission.try_admit_read_ahead(&self.caller, demand)
         {
             self.segments = later_segments;
             self.pending.push_back(self.spawn_read(segment, permit));
@@ -227,6 +242,7 @@ impl ReadAhead {
     async fn check_degraded_volumes(
         &mut self,
         segments: SegmentCursor,
+        origin: ReadOrigin,
     ) -> Result<Vec<(Vec<Bytes>, Permit)>, ReadError> {
         let degraded = self.find_degraded_volumes(&segments);
         let awaited_count = if degraded.is_empty() {
@@ -236,12 +252,15 @@ impl ReadAhead {
         };
         for (segment, is_beyond_tolerance) in degraded {
             if is_beyond_tolerance
-                && let Some(_permit) = self
-                    .admission
-                    .try_admit_read_ahead(&self.access_key, segment.get_memory_cost())
+                && let demand = Demand::new(Resource::ReadData, segment.get_memory_cost())
+                && let Some(mut permit) = self.admission.try_admit_growth(&self.caller, demand)
             {
-                let origin = self.get_origin(ReadOrigin::NewRequest);
-                self.fetcher.clone().read_segment(segment, origin).await?;
+                let fetch_permit = permit.split_off(Resource::Fetches);
+                (self
+                    .fetcher
+                    .clone()
+                    .read_segment(segment, origin, fetch_permit))
+                .await?;
             }
         }
         let mut received = Vec::new();
@@ -258,10 +277,10 @@ impl ReadAhead {
                 let Some(segment) = self.take_segment() else {
                     return Ok(None);
                 };
-                let cost = segment.get_memory_cost();
+                let demand = segment.compute_demand();
                 let permit = self
                     .admission
-                    .admit_continuation(&self.access_key, cost)
+                    .admit_continuation(&self.caller, demand)
                     .await;
                 self.spawn_read(segment, permit)
             }

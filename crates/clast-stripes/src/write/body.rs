@@ -211,7 +211,7 @@ mod tests {
 
     /// Any chunk takes all of this budget.
     fn create_minimal_budget() -> MemoryBudget {
-        MemoryBudget::new(Profile::SMALL, 1)
+        MemoryBudget::with_size(Profile::SMALL, 1)
     }
 
     fn create_spool(size: u64) -> Spool {

@@ -10,7 +10,7 @@ use clast_codec::Profile;
 use clast_metadata::Stripe;
 use clast_planner::stripe::{StripeGeometry, StripeLayout};
 use clast_protocol::record::get_record_length;
-use clast_runtime::admission::{Admission, AdmissionLimits};
+use clast_runtime::admission::{Admission, Demand, Resource};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -19,9 +19,6 @@ use super::retention::{RetainedStripes, RetentionGuard};
 use super::stripe::{Reservation, StripeBuffer, StripeData};
 use crate::progress::{MAX_TRANSFER_DURATION, run_while_progressing};
 
-const MAX_WAITERS_PER_KEY: usize = 256;
-/// Longer than the time for which a stalled holder blocks the budget.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 /// An admitted request is refused once no stripe has been granted memory for this long.
 const CONTINUATION_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -29,25 +26,28 @@ const CONTINUATION_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) struct MemoryBudget {
     profile: Profile,
     budget_bytes: usize,
-    admission: Arc<Admission>,
+    admission: Admission,
     last_grant_time: Mutex<Option<Instant>>,
     pub(super) retained: RetainedStripes,
 }
 
 impl MemoryBudget {
-    pub(super) fn new(profile: Profile, budget_bytes: usize) -> Self {
+    #[cfg(test)]
+    pub(super) fn with_size(profile: Profile, write_data: usize) -> Self {
+        let limits = clast_runtime::admission::MemoryLimits {
+            write_data,
+            ..Default::default()
+        };
+        Self::new(profile, Admission::new(limits))
+    }
+
+    pub(super) fn new(profile: Profile, admission: Admission) -> Self {
         Self {
             profile,
-            budget_bytes,
+            budget_bytes: admission.get_limit(Resource::WriteData).total_bytes,
             last_grant_time: Mutex::default(),
             retained: RetainedStripes::default(),
-            admission: Arc::new(Admission::new(AdmissionLimits {
-                total_bytes: budget_bytes,
-                // A slow client cannot keep its memory (see `body`), so no share is held back.
-                bytes_per_key: budget_bytes,
-                waiters_per_key: MAX_WAITERS_PER_KEY,
-                queue_timeout: QUEUE_TIMEOUT,
-            })),
+            admission,
         }
     }
 
@@ -62,7 +62,7 @@ impl MemoryBudget {
     /// Returns whether a reservation for a full chunk would have to wait.
     pub(super) fn is_exhausted(&self) -> bool {
         let cost = self.get_cost(self.profile.chunk_size());
-        let needs_memory = || self.admission.get_free_bytes() < cost;
+        let needs_memory = || self.admission.get_free_bytes(Resource::WriteData) < cost;
         self.retained.evict_stripes(needs_memory);
         needs_memory()
     }
@@ -79,7 +79,7 @@ impl MemoryBudget {
     }
 
     pub(super) fn has_waiters(&self) -> bool {
-        self.admission.has_waiters()
+        self.admission.is_awaited(Resource::WriteData)
     }
 
     /// Returns the number of full chunks that the budget holds.
@@ -110,17 +110,18 @@ impl MemoryAccount<'_> {
         &mut self,
         length: usize,
     ) -> Result<StripeBuffer, WriteError> {
-        let (admission, cost) = (&self.budget.admission, self.budget.get_cost(length));
+        let admission = &self.budget.admission;
+        let demand = Demand::new(Resource::WriteData, self.budget.get_cost(length));
         let admit_stripe = async {
             if std::mem::replace(&mut self.is_admitted, true) {
-                let permit = admission.admit_continuation(&self.access_key, cost);
+                let permit = admission.admit_continuation(&self.access_key, demand);
                 let deadline = Instant::now() + CONTINUATION_TIMEOUT;
                 let get_grant_time = || *self.budget.last_grant_time.lock();
                 let wait =
                     run_while_progressing(deadline, CONTINUATION_TIMEOUT, get_grant_time, permit);
                 timeout(MAX_TRANSFER_DURATION, wait).await.ok()?
             } else {
-                admission.admit_request(&self.access_key, cost).await
+                admission.admit_request(&self.access_key, demand).await
             }
         };
         // The eviction follows the enqueuing, so no stripe can be retained in between.
@@ -141,7 +142,7 @@ mod tests {
 
     /// Returns how many of five admitted requests get the whole budget, if each keeps it for `duration`.
     async fn count_granted_stripes(duration: Duration) -> usize {
-        let budget = MemoryBudget::new(Profile::SMALL, 1);
+        let budget = MemoryBudget::with_size(Profile::SMALL, 1);
         let store_stripe = async |_| {
             let mut account = budget.open_account("key");
             account.is_admitted = true;

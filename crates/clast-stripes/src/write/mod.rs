@@ -38,7 +38,7 @@ use clast_planner::repair::RepairMode;
 use clast_protocol::IoClass;
 use clast_protocol::record::{ChunkKind, get_record_length};
 use clast_rpc::MAX_PAYLOAD_LENGTH;
-use clast_runtime::admission::INTERNAL_ACCESS_KEY;
+use clast_runtime::admission::{Admission, INTERNAL_ACCESS_KEY};
 use clast_runtime::cluster::ClusterHandle;
 use clast_runtime::metrics::AddMetric;
 use clast_runtime::worker::TaskGroup;
@@ -117,11 +117,12 @@ impl Writer {
     pub fn new(
         cluster: Arc<ClusterHandle>,
         config: &WriteConfig,
+        admission: Admission,
         opener: Opener,
         tasks: &TaskGroup,
         registry: &mut Registry,
     ) -> Arc<Self> {
-        let memory = MemoryBudget::new(cluster.profile, config.write_memory);
+        let memory = MemoryBudget::new(cluster.profile, admission);
         let abandoned_chunks = AbandonedChunks::default();
         let [archive_pool, staging_pool] = VolumePool::start_pools(
             &cluster,

@@ -211,7 +211,7 @@ mod tests {
     #[tokio::test]
     async fn symbols_and_section_hashes_agree_with_the_mapping_for_any_length() {
         let profile = Profile::new(4, 3, 3, 3, 1024).unwrap();
-        let memory = MemoryBudget::new(profile, 1 << 20);
+        let memory = MemoryBudget::with_size(profile, 1 << 20);
         let mut rng = rand::rngs::StdRng::seed_from_u64(1);
         for length in (1..17_000)
             .step_by(61)

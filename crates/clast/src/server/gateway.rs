@@ -1,6 +1,7 @@
 //! `clast gateway`.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -9,7 +10,10 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::{ArgAction, Args};
-use clast_api::{AccessLog, ApiConfig, CorsOrigin, CorsPolicy, Endpoints, SiteEndpoint, TlsFiles};
+use clast_api::{
+    AccessLog, ApiConfig, CorsOrigin, CorsPolicy, Endpoints, SiteEndpoint, TlsFiles, bind_address,
+    check_address,
+};
 use clast_gateway::status::StartupMonitor;
 use clast_gateway::{AccessKeyPair, Gateway, GatewayConfig, UnregisteredGateway};
 use clast_planner::repair::RepairMode;
@@ -18,6 +22,7 @@ use clast_stripes::read::DiskCacheConfig;
 use humantime::Duration;
 use tokio_util::sync::CancellationToken;
 
+use super::stored_listener::{remove_listener, store_listener, take_listener};
 use super::{ServerArguments, resolve_address};
 use crate::units::{parse_capacity, parse_duration, parse_timeout};
 
@@ -78,6 +83,14 @@ pub struct GatewayArguments {
     /// Whether web pages of any origin may read public data
     #[arg(long, env = "CLAST_CORS_PUBLIC_READS", default_value_t = true, action = ArgAction::Set)]
     cors_public_reads: bool,
+    /// Addresses of reverse proxies. Their X-Forwarded-For header tells anonymous clients apart
+    #[arg(
+        long,
+        env = "CLAST_TRUSTED_PROXIES",
+        value_name = "ADDRESS",
+        value_delimiter = ','
+    )]
+    trusted_proxies: Vec<IpAddr>,
     /// File to which a JSON line is appended for each request. It is reopened after a rename
     #[arg(long, env = "CLAST_ACCESS_LOG", value_name = "FILE")]
     access_log: Option<PathBuf>,
@@ -175,6 +188,7 @@ impl GatewayArguments {
     pub fn run(self) -> anyhow::Result<()> {
         // Once an upgrade has replaced the file, the kernel appends " (deleted)" to this path.
         let program_path = std::env::current_exe();
+        let stored_listener = take_listener(self.listen).context("cannot inherit the listener")?;
         let disk_cache = check_disk_cache(self.disk_cache_directory, self.disk_cache_size)?;
         let config = GatewayConfig {
             bundle: Bundle::load(&self.server.bundle)?,
@@ -215,6 +229,7 @@ impl GatewayArguments {
                 origins: self.cors_origins,
                 allows_public_reads: self.cors_public_reads,
             },
+            trusted_proxies: self.trusted_proxies,
             access_log: self
                 .access_log
                 .as_deref()
@@ -225,7 +240,7 @@ impl GatewayArguments {
         };
         self.server
             .run_server(config.bundle.clone(), async |shutdown| {
-                let start = start_gateway(config, api_config, shutdown.clone());
+                let start = start_gateway(config, api_config, stored_listener, shutdown.clone());
                 let Some((gateway, endpoints)) =
                     shutdown.run_until_cancelled(start).await.transpose()?
                 else {
@@ -253,14 +268,19 @@ impl GatewayArguments {
 async fn start_gateway(
     config: GatewayConfig,
     api_config: ApiConfig,
+    stored_listener: Option<TcpListener>,
     shutdown: CancellationToken,
 ) -> anyhow::Result<(Arc<Gateway>, Endpoints)> {
-    api_config.check_addresses()?;
+    check_address(api_config.admin_listen)?;
+    if stored_listener.is_none() {
+        check_address(api_config.listen)?;
+    }
     let monitor = Arc::new(StartupMonitor::new(&config));
     let mut connection = pin!(UnregisteredGateway::connect(config, &monitor));
     let early_result = tokio::time::timeout(MAX_LISTEN_DELAY, &mut connection).await;
     let gateway = early_result.ok().transpose()?;
-    let endpoints = api_config.open_endpoints(monitor.clone(), shutdown)?;
+    let s3_listener = open_s3_listener(&api_config, stored_listener)?;
+    let endpoints = api_config.open_endpoints(s3_listener, monitor.clone(), shutdown)?;
     let gateway = match gateway {
         Some(gateway) => gateway,
         None => connection.await?,
@@ -269,9 +289,35 @@ async fn start_gateway(
     Ok((gateway.register().await?, endpoints))
 }
 
+/// Behind a proxy, the port closes during a restart, because the proxy then uses another gateway at once.
+fn open_s3_listener(
+    config: &ApiConfig,
+    stored_listener: Option<TcpListener>,
+) -> anyhow::Result<tokio::net::TcpListener> {
+    let is_stored = stored_listener.is_some();
+    let listener = match stored_listener {
+        Some(listener) => {
+            listener.set_nonblocking(true)?;
+            listener.try_into()?
+        }
+        None => bind_address(config.listen)?,
+    };
+    let result = match (is_stored, config.trusted_proxies.is_empty()) {
+        (false, true) => store_listener(listener.as_fd()),
+        (true, false) => remove_listener(),
+        _ => Ok(()),
+    };
+    if let Err(error) = result {
+        tracing::warn!(%error, "cannot pass the S3 listener to the service manager");
+    }
+    Ok(listener)
+}
+
 /// Replaces this process with a new run of its command line. Unlike an exit, that needs no service
 /// manager, and it leaves no request or cache of the ended session behind.
 fn restart_process(program_path: PathBuf) -> std::io::Result<()> {
+    // The new run inherits no listener, and must bind the address.
+    remove_listener()?;
     let mut arguments = std::env::args_os();
     let mut command = std::process::Command::new(program_path);
     command

@@ -5,6 +5,7 @@ mod gateway;
 mod node;
 mod paths;
 mod signals;
+mod stored_listener;
 mod supervisor;
 
 use std::io::IsTerminal;
