@@ -96,7 +96,7 @@ pub use kernel::{Kernel, KernelError, multiply, multiply_add};
 pub use layout::{Layout, LayoutKind, ParseLayoutError};
 pub use loss_search::search_fatal_loss;
 pub use matrix::Matrix;
-pub use profile::{Profile, ProfileError};
+pub use profile::{Profile, ProfileError, extract_symbol};
 pub use slot_set::SlotSet;
 pub use span::{RankTracker, combine_rows, solve_weights};
 pub use tag::{Tag, TagKey, combine_tags};

@@ -288,7 +288,7 @@ fn check_range(
 }
 
 /// Returns the symbol at `index`, padded with zeros to `symbol_length`.
-pub(crate) fn extract_symbol(chunk: &[u8], symbol_length: usize, index: usize) -> Cow<'_, [u8]> {
+pub fn extract_symbol(chunk: &[u8], symbol_length: usize, index: usize) -> Cow<'_, [u8]> {
     let remainder = chunk.get(index * symbol_length..).unwrap_or_default();
     remainder
         .get(..symbol_length)

@@ -12,7 +12,7 @@
 
 use std::ops::Range;
 
-use clast_codec::{Hash, Profile, hash_chunk, hash_chunk_bytes};
+use clast_codec::{Hash, Profile, hash_chunk_bytes};
 use serde::{Deserialize, Serialize};
 
 /// The greatest `max_depth` of [`split_stripes`].
@@ -177,7 +177,6 @@ pub struct StripeLayout {
     geometry: StripeGeometry,
     symbol_count: usize,
     block_length: usize,
-    is_full: bool,
 }
 
 impl StripeLayout {
@@ -188,7 +187,6 @@ impl StripeLayout {
             geometry,
             symbol_count: profile.symbol_count(),
             block_length: profile.symbol_length(length.div_ceil(geometry.depth()).max(1)),
-            is_full: length == geometry.depth() * profile.chunk_size(),
         }
     }
 
@@ -294,27 +292,6 @@ impl StripeLayout {
             data.copy_from_slice(block);
             padding.fill(0);
         }
-    }
-
-    /// Returns whether the blocks are the symbols of the sections, as in a plain or full stripe.
-    pub const fn has_section_symbols(self) -> bool {
-        self.is_full || self.geometry.is_plain()
-    }
-
-    /// Computes the result of [`hash_sections`] for the stripe's bytes from its symbol hashes.
-    ///
-    /// Returns `None` unless [`Self::has_section_symbols`].
-    pub fn derive_section_hashes(
-        self,
-        get_symbol_hash: impl Fn(BlockPosition) -> Hash,
-    ) -> Option<Vec<Hash>> {
-        let hash_section = |section: usize| {
-            let blocks = section * self.symbol_count..(section + 1) * self.symbol_count;
-            let hashes = blocks.map(|block| get_symbol_hash(self.locate_block(block)));
-            hash_chunk(self.chunk_length(), &Vec::from_iter(hashes))
-        };
-        self.has_section_symbols()
-            .then(|| (0..self.geometry.depth()).map(hash_section).collect())
     }
 }
 

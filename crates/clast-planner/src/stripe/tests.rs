@@ -1,6 +1,6 @@
 use std::sync::LazyLock;
 
-use clast_codec::{DecodePlan, Encoder, Matrix, draw_certified_matrix, hash_symbol, split_chunk};
+use clast_codec::{DecodePlan, Encoder, Matrix, draw_certified_matrix, split_chunk};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use rand::seq::SliceRandom;
@@ -81,10 +81,7 @@ proptest! {
                 for (position, bytes) in layout.iter_blocks(start..end) {
                     output.extend_from_slice(&get_symbol(position)[bytes]);
                 }
-                let derived =
-                    layout.derive_section_hashes(|position| hash_symbol(get_symbol(position)));
-                prop_assert!(derived.is_some() || stripe.len() % chunk_size != 0);
-                section_hashes.extend(derived.unwrap_or_else(|| hash_sections(profile, stripe)));
+                section_hashes.extend(hash_sections(profile, stripe));
                 offset += stripe.len();
             }
             prop_assert_eq!(section_hashes, hash_sections(profile, part));

@@ -208,12 +208,12 @@ impl Appender {
                 offset: stripe.offset + (index * get_record_length(&profile, length)) as u64,
                 length: length as u32,
             },
-            chunk_hash: hash_chunk(length, symbol_hashes),
+            chunk_hash: hash_chunk(length, &symbol_hashes),
         };
         let tag_context = identity.get_tag_context();
         let tags = self.tag_key.tag_fragments(&tag_context, matrix, &symbols);
         let fragments = self.encoder.encode(&symbols);
-        let builder = RecordBuilder::new(&profile, &identity, symbol_hashes);
+        let builder = RecordBuilder::new(&profile, &identity, &symbol_hashes);
         let build_record = |(slot, fragment)| {
             Vec::from(builder.build_record(matrix.row(slot), &tags[slot], fragment))
         };

@@ -10,9 +10,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
 use super::memory::MemoryAccount;
+use super::section::Section;
 use super::spool::{Spool, SpoolFile};
 use super::stripe::{StripeBuffer, StripeData};
 use super::{IndexError, IndexTooLarge, WriteError};
@@ -34,15 +36,25 @@ pub(super) struct Body<S> {
     frame: Bytes,
     expected_length: u64,
     received_length: u64,
+    /// Gets each section once, usually as soon as it is complete.
+    section_sender: mpsc::Sender<Section>,
+    /// How many sections of the current stripe it has got.
+    sent_count: usize,
 }
 
 impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
-    pub(super) fn new(stream: S, expected_length: u64) -> Self {
+    pub(super) fn new(
+        stream: S,
+        expected_length: u64,
+        section_sender: mpsc::Sender<Section>,
+    ) -> Self {
         Self {
             stream,
             frame: Bytes::new(),
             expected_length,
             received_length: 0,
+            section_sender,
+            sent_count: 0,
         }
     }
 
@@ -62,6 +74,10 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
             buffer = memory.reserve_buffer(length).await?;
             let result = file.restore_buffer(&mut buffer).await;
             result.map_err(convert_spool_error)?;
+        }
+        for section in &buffer.get_complete_sections()[std::mem::take(&mut self.sent_count)..] {
+            // The receiver is dropped early only by an error that also cancels this future.
+            let _ = self.section_sender.send(section.clone()).await;
         }
         Ok(buffer.into_stripe(None))
     }
@@ -109,6 +125,12 @@ impl<E, S: Stream<Item = Result<Bytes, E>> + Unpin> Body<S> {
             self.fill_frame().await?;
             let length = self.frame.len().min(buffer.get_missing_length());
             buffer.append_bytes(&self.frame.split_to(length));
+            // A wait for the receiver would make the client seem slow.
+            while let Some(section) = buffer.get_complete_sections().get(self.sent_count)
+                && self.section_sender.try_send(section.clone()).is_ok()
+            {
+                self.sent_count += 1;
+            }
         }
         Ok(())
     }
@@ -201,7 +223,6 @@ impl<E> From<IndexError> for ReceiveError<E> {
 #[cfg(test)]
 mod tests {
     use clast_codec::Profile;
-    use futures::channel::mpsc;
     use futures::stream;
 
     use super::super::memory::MemoryBudget;
@@ -224,17 +245,15 @@ mod tests {
         memory: &MemoryBudget,
         spool: Spool,
     ) -> Result<Vec<Bytes>, ReceiveError<&'static str>> {
-        let mut body = Body::new(frames, 6);
+        let (sender, mut sections) = mpsc::channel(1);
+        let mut body = Body::new(frames, 6, sender);
         let mut account = memory.open_account("key");
         let mut chunks = Vec::new();
         for _ in 0..2 {
-            chunks.push(
-                body.receive_stripe(3, &mut account, &spool)
-                    .await?
-                    .list_sections()
-                    .concat()
-                    .into(),
-            );
+            let data = body.receive_stripe(3, &mut account, &spool).await?;
+            let bytes = Bytes::from(data.list_slices().concat());
+            assert_eq!(*sections.try_recv().unwrap().as_bytes(), bytes);
+            chunks.push(bytes);
         }
         body.finish().await?;
         Ok(chunks)
@@ -280,7 +299,7 @@ mod tests {
     /// Receives a body that stalls after two bytes until another body has been received.
     async fn receive_stalled_body(spool: Spool) -> Result<Vec<Bytes>, ReceiveError<&'static str>> {
         let memory = create_minimal_budget();
-        let (sender, receiver) = mpsc::unbounded();
+        let (sender, receiver) = futures::channel::mpsc::unbounded();
         sender.unbounded_send(Ok(Bytes::from("uv"))).unwrap();
         let receive_other_body = async {
             assert!(memory.is_exhausted());
@@ -303,6 +322,30 @@ mod tests {
                 ["uvw", "xyz"]
             );
         }
+    }
+
+    #[tokio::test]
+    async fn each_section_of_a_spooled_stripe_is_sent_once() {
+        let (memory, length) = (create_minimal_budget(), Profile::SMALL.chunk_size());
+        let bytes = Bytes::from_iter((0..3 * length).map(|index| (index % 251) as u8));
+        let (frame_sender, frames) = futures::channel::mpsc::unbounded::<Frame>();
+        let (section_sender, mut sections) = mpsc::channel(3);
+        let mut body = Body::new(frames, bytes.len() as u64, section_sender);
+        let (mut account, spool) = (memory.open_account("key"), create_spool(u64::MAX));
+        let send_frames = async {
+            let _ = frame_sender.unbounded_send(Ok(bytes.slice(..length + 1)));
+            let first_section = sections.recv().await.unwrap().as_ref().to_vec();
+            // This succeeds once the stripe is in the spool.
+            drop(memory.open_account("key").reserve_buffer(1).await.unwrap());
+            let _ = frame_sender.unbounded_send(Ok(bytes.slice(length + 1..)));
+            first_section
+        };
+        let reception = body.receive_stripe(bytes.len(), &mut account, &spool);
+        let (data, mut sent_bytes) = futures::join!(reception, send_frames);
+        while let Ok(section) = sections.try_recv() {
+            sent_bytes.extend_from_slice(section.as_ref());
+        }
+        assert!(sent_bytes == bytes && data.unwrap().list_slices().concat() == bytes);
     }
 
     #[tokio::test]

@@ -1,4 +1,5 @@
-//! Stores a request body: receiving, checksumming and appending overlap, stripe by stripe.
+//! Stores a request body. Each section is checksummed while the next is received, and each stripe is
+//! appended while the next is received.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use tokio::sync::mpsc;
 use super::body::{Body, MAX_CONTENT_SIZE, ReceiveError};
 use super::index::{IndexBuilder, StoredIndex};
 use super::retention::RetentionGuard;
+use super::section::Section;
 use super::stripe::{PendingStripe, StripeData};
 use super::{FileId, StagedCopy, WriteError, Writer};
 use crate::pending::PendingChunk;
@@ -34,13 +36,9 @@ pub trait ContentObserver: Send + 'static {
 
 impl<O: ContentObserver> ContentObserver for (Digest, Box<dyn IndexBuilder>, O) {
     fn observe(&mut self, bytes: &[u8]) {
-        /// The CRC brings a slice into the CPU cache, where the other two then find it.
-        const SLICE_LENGTH: usize = 256 << 10;
-        for slice in bytes.chunks(SLICE_LENGTH) {
-            self.0.update(slice);
-            self.1.push_bytes(slice);
-            self.2.observe(slice);
-        }
+        self.0.update(bytes);
+        self.1.push_bytes(bytes);
+        self.2.observe(bytes);
     }
 }
 
@@ -110,7 +108,6 @@ impl Writer {
         if size > MAX_CONTENT_SIZE {
             return Err(ReceiveError::TooLarge { size });
         }
-        let started_at = Instant::now();
         let profile = self.cluster.profile;
         let max_depth = if must_store { self.get_max_depth() } else { 1 };
         let class = must_store.then(|| self.select_volume_class(target, size, max_depth));
@@ -122,10 +119,11 @@ impl Writer {
         let (store_sender, stores) = mpsc::channel(max_stripe_count);
         // MD5 is the slowest stage. It catches up while the stripes wait for their holders.
         let (md5_sender, md5_receiver) = mpsc::channel(max_stripe_count * max_depth);
-        let (index_sender, index_receiver) = mpsc::channel(2 * max_depth);
+        let (section_sender, sections) = mpsc::channel(2 * max_depth);
         let receive_stripes = async move {
             let stream = pin!(stream);
-            let mut body = Body::new(stream, size);
+            let mut body = Body::new(stream, size, section_sender);
+            let mut started_at = None;
             let mut memory = self.memory.open_account(access_key);
             for (range, number) in split_stripes(profile, size, max_depth).zip(1..) {
                 let length = (range.end - range.start) as usize;
@@ -138,33 +136,31 @@ impl Writer {
                     || range.end == size
                     || number % max_stripe_count.div_ceil(2) == 0
                     || self.memory.is_exhausted();
-                let sections = data.list_sections();
-                let access_key = Arc::clone(&memory.access_key);
-                let store = Arc::clone(self).hash_and_store_stripe(data, class, access_key);
-                // A receiver is dropped early only by an error that also cancels this future.
-                let _ = store_sender.send(start_task(store)).await;
-                for section in sections {
-                    let _ = md5_sender.send(section.clone()).await;
-                    let _ = index_sender.send(section).await;
+                started_at.get_or_insert_with(Instant::now);
+                if let Some(class) = class {
+                    let access_key = Arc::clone(&memory.access_key);
+                    let store = Arc::clone(self).store_and_retain_stripe(data, class, access_key);
+                    // The receiver is dropped early only by an error that also cancels this future.
+                    let _ = store_sender.send(start_task(store)).await;
                 }
             }
-            body.finish().await
+            body.finish().await?;
+            Ok::<_, ReceiveError<E>>(started_at.unwrap_or_else(Instant::now))
         };
         // The index is stored while the last stripe is in flight.
         let build_index = async {
-            let (digest, index_builder, observer) = observe_sections(
-                index_receiver,
-                (
-                    Digest::new(CrcAlgorithm::Crc64Nvme),
-                    index_builder,
-                    observer,
-                ),
-            )
-            .await;
+            let observers = (
+                Digest::new(CrcAlgorithm::Crc64Nvme),
+                index_builder,
+                observer,
+            );
+            let ((digest, index_builder, observer), section_hashes) =
+                observe_sections(sections, observers, md5_sender).await;
             let index = run_job(|| index_builder.finish_index()).await?;
-            Ok((observer, digest.finalize(), self.store_index(index).await?))
+            let index = self.store_index(index).await?;
+            Ok((observer, digest.finalize(), section_hashes, index))
         };
-        let ((), (stripes, section_hashes), md5, (observer, crc64, index)) = tokio::try_join!(
+        let (started_at, stripes, md5, (observer, crc64, section_hashes, index)) = tokio::try_join!(
             receive_stripes,
             async { Ok(collect_stripes(stores).await?) },
             async { Ok(self.md5_scheduler.hash_sections(md5_receiver).await) },
@@ -203,30 +199,21 @@ impl Writer {
         Ok((content, observer))
     }
 
-    /// Without a `class`, the stripe is only hashed.
-    async fn hash_and_store_stripe(
+    async fn store_and_retain_stripe(
         self: Arc<Self>,
         data: StripeData,
-        class: Option<VolumeClass>,
+        class: VolumeClass,
         access_key: Arc<str>,
-    ) -> StripeResult {
-        let Some(class) = class else {
-            return Ok((None, data.hash_sections().await));
-        };
+    ) -> Result<StoredStripe, WriteError> {
         let store = self.store_stripe_in_class(class, ChunkKind::FileData, data.clone());
-        let (stored, hashes) = if data.layout.has_section_symbols() {
-            let (stored, hashes) = (store.await?, data.derive_section_hashes());
-            (stored, hashes.expect("every chunk has been encoded"))
-        } else {
-            tokio::try_join!(store, async { Ok(data.hash_sections().await) })?
-        };
+        let stored = store.await?;
         let retention = match class {
             VolumeClass::Archive => {
                 Retention::Evictable(self.memory.retain_stripe(stored.stripe.clone(), data))
             }
             VolumeClass::Staging => Retention::Staged(StagedCopy::new(self, data, access_key)),
         };
-        Ok((Some((stored, retention)), hashes))
+        Ok((stored, retention))
     }
 }
 
@@ -238,32 +225,34 @@ enum Retention {
 
 type StoredStripe = (PendingStripe, Retention);
 
-/// A stripe, unless it is shared, and the hashes of its sections.
-type StripeResult = Result<(Option<StoredStripe>, Vec<Hash>), WriteError>;
-
 async fn collect_stripes(
-    mut stores: mpsc::Receiver<impl Future<Output = StripeResult>>,
-) -> Result<(Vec<StoredStripe>, Vec<Hash>), WriteError> {
-    let (mut stripes, mut section_hashes) = (Vec::new(), Vec::new());
+    mut stores: mpsc::Receiver<impl Future<Output = Result<StoredStripe, WriteError>>>,
+) -> Result<Vec<StoredStripe>, WriteError> {
+    let mut stripes = Vec::new();
     while let Some(store) = stores.recv().await {
-        let (stripe, hashes) = store.await?;
-        stripes.extend(stripe);
-        section_hashes.extend(hashes);
+        stripes.push(store.await?);
     }
-    Ok((stripes, section_hashes))
+    Ok(stripes)
 }
 
-/// Returns `observer` after it has seen `sections`.
+/// Passes each of `sections` to `md5_sender` and shows it to `observer`. Returns their hashes.
 async fn observe_sections<O: ContentObserver>(
-    mut sections: mpsc::Receiver<Bytes>,
+    mut sections: mpsc::Receiver<Section>,
     mut observer: O,
-) -> O {
+    md5_sender: mpsc::Sender<Bytes>,
+) -> (O, Vec<Hash>) {
+    let mut hashes = Vec::new();
     while let Some(section) = sections.recv().await {
-        observer = run_job(move || {
-            observer.observe(&section);
-            observer
-        })
-        .await;
+        let _ = md5_sender.send(Bytes::from_owner(section.clone())).await;
+        let job = run_job(move || {
+            (
+                section.compute_hash(|bytes| observer.observe(bytes)),
+                observer,
+            )
+        });
+        let hash;
+        (hash, observer) = job.await;
+        hashes.push(hash);
     }
-    observer
+    (observer, hashes)
 }

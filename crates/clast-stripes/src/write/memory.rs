@@ -16,7 +16,8 @@ use tokio::time::{Instant, timeout};
 
 use super::WriteError;
 use super::retention::{RetainedStripes, RetentionGuard};
-use super::stripe::{Reservation, StripeBuffer, StripeData};
+use super::section::Reservation;
+use super::stripe::{StripeBuffer, StripeData};
 use crate::progress::{MAX_TRANSFER_DURATION, run_while_progressing};
 
 /// An admitted request is refused once no stripe has been granted memory for this long.

@@ -1,6 +1,6 @@
 //! The write path: turns bytes into stripes that are durable on all holders and committed.
 //!
-//! A request receives its body stripe by stripe (`content`, `body`, `stripe`) within a memory budget
+//! A request receives its body stripe by stripe (`content`, `body`, `section`, `stripe`) within a memory budget
 //! (`memory`, `spool`, `retention`, `staged_copy`) and submits each to an open volume (`pool`, `selector`).
 //! A task per volume (`volume_task`) encodes and appends the stripes (`appender`) and advances the
 //! committed length (`committer`). These are the first two steps of I8; `clast-objects`
@@ -22,6 +22,7 @@ mod memory;
 mod opener;
 mod pool;
 mod retention;
+mod section;
 mod selector;
 mod spool;
 mod staged_copy;
@@ -58,8 +59,8 @@ use self::pool::VolumePool;
 pub use self::selector::FileId;
 use self::spool::Spool;
 pub use self::staged_copy::StagedCopy;
-pub use self::stripe::PendingStripe;
-use self::stripe::{StripeBuffer, StripeData};
+use self::stripe::StripeBuffer;
+pub use self::stripe::{PendingStripe, StripeData};
 use crate::pending::{AbandonedChunks, PendingChunk};
 use crate::progress::run_while_progressing;
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use clast_runtime::compute::JobLimit;
+use crc_fast::{CrcAlgorithm, Digest};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 
@@ -96,9 +97,10 @@ impl Spool {
         if self.is_hung() || !allocation.try_extend(slices.iter().map(|slice| slice.len()).sum()) {
             return Ok(None);
         }
-        let file = SpoolFile {
+        let mut file = SpoolFile {
             file: Some(Arc::new(self.run_operation(tempfile::tempfile).await?)),
             allocation,
+            digest: create_digest(),
         };
         let mut offset = 0;
         let slices = slices.into_iter();
@@ -138,6 +140,12 @@ pub(super) struct SpoolFile<'spool> {
     /// Is `None` only during the drop.
     file: Option<Arc<File>>,
     allocation: Allocation<'spool>,
+    /// Some of the bytes have been checksummed and hashed before they were written.
+    digest: Box<Digest>,
+}
+
+fn create_digest() -> Box<Digest> {
+    Box::new(Digest::new(CrcAlgorithm::Crc64Nvme))
 }
 
 impl SpoolFile<'_> {
@@ -157,18 +165,26 @@ impl SpoolFile<'_> {
 
     /// Moves the bytes to `buffer`, which must be empty.
     pub(super) async fn restore_buffer(self, buffer: &mut StripeBuffer) -> io::Result<()> {
+        let mut digest = create_digest();
         for offset in (0..self.length()).step_by(FILE_BUFFER_BYTES) {
             let mut bytes = vec![0; FILE_BUFFER_BYTES.min(self.length() - offset)];
             let read_bytes = move |file: &File| {
                 file.read_exact_at(&mut bytes, offset as u64)
                     .map(|()| bytes)
             };
-            buffer.append_bytes(&self.access_file(read_bytes).await?);
+            let bytes = self.access_file(read_bytes).await?;
+            digest.update(&bytes);
+            buffer.append_bytes(&bytes);
+        }
+        if digest.finalize() != self.digest.finalize() {
+            let message = "a spool file does not match the CRC of the bytes that were written";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         Ok(())
     }
 
-    async fn write_bytes(&self, bytes: Bytes, offset: usize) -> io::Result<()> {
+    async fn write_bytes(&mut self, bytes: Bytes, offset: usize) -> io::Result<()> {
+        self.digest.update(&bytes);
         self.access_file(move |file| file.write_all_at(&bytes, offset as u64))
             .await
     }
@@ -199,5 +215,24 @@ impl Spool {
         self.job_limit = JobLimit::new(1);
         futures::FutureExt::now_or_never(self.job_limit.run_job(move || receiver.recv()));
         sender
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clast_codec::Profile;
+
+    use super::super::memory::MemoryBudget;
+    use super::*;
+
+    #[tokio::test]
+    async fn corrupt_file_is_not_restored() {
+        let spool = Spool::new(Some(3), Gauge::default());
+        let file = spool.create_file(vec![b"abc"]).await.unwrap().unwrap();
+        file.file.as_ref().unwrap().write_all_at(b"x", 1).unwrap();
+        let memory = MemoryBudget::with_size(Profile::SMALL, 1);
+        let mut buffer = memory.open_account("key").reserve_buffer(3).await.unwrap();
+        let error = file.restore_buffer(&mut buffer).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::InvalidData);
     }
 }

@@ -69,9 +69,7 @@ impl Writer {
         loop {
             tokio::time::sleep(CONTENTION_CHECK_INTERVAL).await;
             if self.memory.has_waiters() {
-                let sections = data.list_sections();
-                let slices = sections.iter().map(AsRef::as_ref).collect();
-                return self.spool.create_file(slices).await.ok()?;
+                return self.spool.create_file(data.list_slices()).await.ok()?;
             }
         }
     }
