@@ -43,6 +43,8 @@ pub(crate) struct NewObject<'name> {
     pub(crate) content_hash: Hash,
     /// The chunks of `stripes` that the current request wrote.
     pub(crate) pending_chunks: Vec<PendingChunk>,
+    /// Other chunks that this gateway has just written, for the parts of the object.
+    pub(crate) confirmed_chunks: Vec<ChunkRef>,
     pub(crate) part_sizes: Vec<u64>,
     pub(crate) crc64: u64,
     pub(crate) etag: String,
@@ -74,6 +76,7 @@ impl Objects {
             stripes: content.stripes,
             content_hash: hash_file(content.section_hashes),
             pending_chunks: content.pending_chunks,
+            confirmed_chunks: Vec::new(),
             part_sizes: vec![content.size],
             crc64: content.crc64,
             etag,
@@ -84,15 +87,16 @@ impl Objects {
             .await
     }
 
-    /// The pending chunks of `new_object` were written after `start_time`.
+    /// The pending and confirmed chunks of `new_object` were written after `start_time`.
     pub(crate) async fn commit_new_object(
         &self,
-        new_object: NewObject<'_>,
+        mut new_object: NewObject<'_>,
         start_time: Instant,
         completion: Option<CompletionRequest>,
     ) -> Result<Committed, ObjectError> {
+        let mut written_chunks = HashSet::from_iter(new_object.confirmed_chunks.drain(..));
         let mut proposal = new_object.into_proposal(&*self.indexer).await?;
-        let written_chunks = HashSet::from_iter(
+        written_chunks.extend(
             proposal
                 .owned_chunks
                 .iter()

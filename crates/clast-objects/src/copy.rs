@@ -49,6 +49,7 @@ impl Objects {
             stripes: source.stripes.clone(),
             content_hash: source.content_hash,
             pending_chunks: Vec::new(),
+            confirmed_chunks: Vec::new(),
             index: StoredIndex {
                 attachments: source.attachments.clone(),
                 directory: self.indexer.read_directory(source).await?,

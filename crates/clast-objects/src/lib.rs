@@ -25,6 +25,8 @@ mod mac;
 mod maintenance;
 mod manifest_copy;
 mod multipart;
+mod part_groups;
+mod parts;
 mod proposal;
 mod publication;
 mod quota;
@@ -68,7 +70,8 @@ pub use self::inspection::{
 };
 pub use self::loss::LossReport;
 pub use self::manifest_copy::{InvalidManifestCopy, ManifestAssembler, ManifestCopy};
-pub use self::multipart::{Assembly, Completion, validate_part_number};
+pub use self::multipart::{Assembly, Completion};
+pub use self::parts::IncomingPart;
 pub use self::quota::QuotaSubject;
 pub use self::reachability::HolderMonitor;
 pub use self::restoration::{RestorationReport, RestorationRequest};
@@ -107,6 +110,8 @@ pub struct Objects {
     check_limits: Arc<holders::CheckLimits>,
     holder_monitor: Arc<HolderMonitor>,
     stripe_read_permits: Arc<Semaphore>,
+    part_batches: Arc<part_groups::PartBatches<parts::WaitingPart>>,
+    recent_stripes: Arc<parts::RecentStripes>,
     repeated_rewrites: Arc<repeated_rewrites::RepeatedRewrites>,
     /// The last recovery epoch that each shard has reported.
     recovery_epochs: Arc<[AtomicU32]>,
@@ -138,6 +143,8 @@ impl Objects {
             manifests: Arc::new(ManifestCache::new(manifest_cache_size)),
             quotas: Arc::default(),
             check_limits: Arc::default(),
+            part_batches: Arc::default(),
+            recent_stripes: Arc::default(),
             repeated_rewrites: Arc::default(),
             holder_monitor: Arc::new(holder_monitor),
             stripe_read_permits: Arc::new(Semaphore::new(relocation::MAX_CONCURRENT_READS)),

@@ -1,45 +1,29 @@
 //! Multipart uploads. All their state is in the catalog, so any gateway can serve any step.
 //!
-//! Each part is cut into stripes by itself, so parts can arrive in any order and have any size, and
-//! a completion concatenates their lists of stripes. It rewrites short parts, which are staged.
+//! Parts can arrive in any order and have any size (see `parts`). A completion concatenates their lists of
+//! stripes, and rewrites those that are staged.
 
 use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use clast_codec::hash_file;
 use clast_metadata::{
-    Checksum, CompletedParts, FileName, ListRequest, Listing, MAX_CHUNK_COUNT, Manifest,
-    MetadataError, ObjectAttributes, Part, PartListing, Rejection, UniqueId, Upload, UploadRef,
-    UploadState,
+    CompletedParts, FileName, ListRequest, Listing, MAX_CHUNK_COUNT, Manifest, ObjectAttributes,
+    Part, PartListing, UniqueId, Upload, UploadRef, UploadState,
 };
-use clast_planner::Timestamp;
-use clast_protocol::IoClass;
-use clast_protocol::record::ChunkKind;
 use clast_runtime::compute::run_job;
-use clast_stripes::pending::PendingChunk;
-use clast_stripes::write::{Content, PendingStripe, StagedCopy};
+use clast_stripes::write::FileId;
 use crc_fast::{CrcAlgorithm, checksum_combine};
-use futures::future::OptionFuture;
 
 use crate::commit::{CompletionRequest, NewObject};
 use crate::comparison::Fingerprint;
 use crate::proposal::{MAX_ATTEMPT_COUNT, describe_exhausted_attempts};
 use crate::redundancy::Evidence;
-use crate::relocation::has_same_chunks;
 use crate::{Committed, MAX_PART_NUMBER, MIN_PART_SIZE, ObjectError, Objects, mac, validate_key};
 
 /// Limits how long a failed completion looks for a concurrent request, since its shard may be unavailable.
 const RELOAD_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Checks that `part_number` is between 1 and [`MAX_PART_NUMBER`].
-pub fn validate_part_number(part_number: u32) -> Result<(), ObjectError> {
-    match part_number {
-        1..=MAX_PART_NUMBER => Ok(()),
-        _ => Err(ObjectError::InvalidPartNumber { part_number }),
-    }
-}
 
 /// The validated parts of a completion.
 #[derive(Debug)]
@@ -81,119 +65,6 @@ impl Objects {
             UploadState::Open(upload) => Ok(upload),
             UploadState::Completed { .. } => Err(ObjectError::NoSuchUpload),
         }
-    }
-
-    /// Makes `content` part `part_number` of `upload`, replacing an earlier part of that number.
-    pub async fn commit_part(
-        &self,
-        upload: &UploadRef,
-        part_number: u32,
-        content: Content,
-        etag: String,
-        checksum: Option<Checksum>,
-    ) -> Result<(), ObjectError> {
-        validate_part_number(part_number)?;
-        let subject = crate::QuotaSubject::Part(upload, part_number);
-        let _quota_permit = self.acquire_quota(subject, content.size).await?;
-        let chunk_hashes = content.stripes.iter_chunks().map(|chunk| chunk.hash);
-        let are_chunks_sections = chunk_hashes.eq(content.section_hashes.iter().copied());
-        let mut part = Part {
-            number: part_number,
-            id: UniqueId::generate(),
-            size: content.size,
-            crc64: content.crc64,
-            etag,
-            checksum,
-            shares_chunks: content.pending_chunks.is_empty(),
-            section_hashes: if are_chunks_sections {
-                Vec::new()
-            } else {
-                content.section_hashes
-            },
-            stripes: content.stripes,
-            stripe_offset: content.stripe_offset,
-            attachments: content.index.attachments,
-            created_at: Timestamp::now(),
-            mac: [0; 32],
-        };
-        let mut chunks = content.pending_chunks;
-        chunks.extend(content.index.pending_chunks);
-        let mut result = self.submit_part(upload, &mut part, chunks).await;
-        if result == Err(MetadataError::Rejected(Rejection::StagingVolumeFenced)) {
-            let chunks = self
-                .rewrite_part(&mut part, content.staged_copy, content.index.directory)
-                .await?;
-            result = self.submit_part(upload, &mut part, chunks).await;
-        }
-        match result {
-            Err(MetadataError::Rejected(Rejection::InvalidArgument(reason))) => {
-                Err(ObjectError::UploadTooLarge(reason))
-            }
-            result => Ok(result?),
-        }
-    }
-
-    /// From here on the catalog decides whether the `chunks` of `part` are released.
-    async fn submit_part(
-        &self,
-        upload: &UploadRef,
-        part: &mut Part,
-        chunks: Vec<PendingChunk>,
-    ) -> Result<(), MetadataError> {
-        mac::sign_part(&self.cluster.keys.manifest_mac, upload, part);
-        for chunk in chunks {
-            chunk.into_retained();
-        }
-        self.cluster.metadata.put_part(upload, part.clone()).await
-    }
-
-    /// Stores a `part` that the catalog has refused, and its encoded `index`, in an archive volume.
-    async fn rewrite_part(
-        &self,
-        part: &mut Part,
-        staged_copy: Option<StagedCopy>,
-        index: Option<Bytes>,
-    ) -> Result<Vec<PendingChunk>, ObjectError> {
-        let (stripes, kind, mut chunks) = (&part.stripes, ChunkKind::FileData, Vec::new());
-        part.stripes = if let Some(copy) = self.store_staged_copy(part, staged_copy).await? {
-            chunks = copy.chunks;
-            [copy.stripe].into_iter().collect()
-        } else {
-            let addresses = stripes.iter_chunks().map(|chunk| chunk.address).collect();
-            self.relocate_list(stripes, stripes, kind, &addresses, &mut chunks)
-                .await?
-        };
-        part.id = UniqueId::generate();
-        if let (Some(attachment), Some(index)) = (part.attachments.first_mut(), index)
-            && !attachment.chunks.is_empty()
-        {
-            let store = self
-                .writer
-                .store_chunks(ChunkKind::Attachment, &index, IoClass::Append);
-            let index_chunks = store.await?;
-            attachment.chunks = index_chunks
-                .iter()
-                .map(PendingChunk::get_reference)
-                .collect();
-            chunks.extend(index_chunks);
-        }
-        Ok(chunks)
-    }
-
-    /// Returns `None` unless `staged_copy` still has the bytes of the only stripe of `part`.
-    async fn store_staged_copy(
-        &self,
-        part: &Part,
-        staged_copy: Option<StagedCopy>,
-    ) -> Result<Option<PendingStripe>, ObjectError> {
-        let data = OptionFuture::from(staged_copy.map(StagedCopy::load_data)).await;
-        let Some(data) = data.flatten() else {
-            return Ok(None);
-        };
-        let copy = self.writer.store_stripe(ChunkKind::FileData, data).await?;
-        // The spool has no checksums.
-        let is_intact = (part.stripes.iter()).all(|stripe| has_same_chunks(stripe, &copy.stripe));
-        Ok(is_intact.then_some(copy))
     }
 
     /// Returns up to `limit` authenticated parts with numbers above `after_part_number`.
@@ -323,8 +194,18 @@ impl Objects {
         };
         self.check_destination(&upload.bucket, &upload.key, &proposed, requires_absent_key)
             .await?;
-        let start_time = Instant::now();
-        let (stripes, pending_chunks) = self.concatenate_parts(parts).await?;
+        let recent_stripes = self.recent_stripes.take_stripes(upload.id);
+        let (mut start_time, mut confirmed_chunks) = (Instant::now(), Vec::new());
+        for stripe in recent_stripes
+            .iter()
+            .filter(|stripe| stripe.staged_data_guard.is_none())
+        {
+            start_time = start_time.min(stripe.start_time);
+            confirmed_chunks.extend(&stripe.chunks);
+        }
+        let file_id = FileId::from_identity(upload.id.to_string());
+        let (stripes, pending_chunks) = self.concatenate_parts(parts, file_id).await?;
+        drop(recent_stripes);
         let index = self.indexer.assemble_index(parts, &stripes).await?;
         let new_object = NewObject {
             bucket: &upload.bucket,
@@ -332,6 +213,7 @@ impl Objects {
             stripes,
             content_hash: proposed.content_hash,
             pending_chunks,
+            confirmed_chunks,
             part_sizes: proposed.part_sizes,
             crc64: proposed.crc64,
             etag,
@@ -370,6 +252,7 @@ impl Objects {
 
     /// Discards `upload` and its parts.
     pub async fn abort_upload(&self, upload: &UploadRef) -> Result<(), ObjectError> {
+        self.recent_stripes.take_stripes(upload.id);
         Ok(self.cluster.metadata.abort_upload(upload).await?)
     }
 
@@ -453,6 +336,8 @@ fn combine_crcs(parts: &[Part]) -> u64 {
 
 #[cfg(test)]
 pub(crate) mod tests {
+    use clast_planner::Timestamp;
+
     use super::*;
 
     pub(crate) fn build_part(number: u32, size: u64) -> Part {

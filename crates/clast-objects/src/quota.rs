@@ -177,7 +177,8 @@ impl Objects {
         Some((quota, states.entry(bucket.to_owned()).or_default().clone()))
     }
 
-    async fn admit_bytes(
+    /// Like [`Self::acquire_quota`], without the exception for a retry.
+    pub(crate) async fn admit_bytes(
         &self,
         bucket: &str,
         size: u64,

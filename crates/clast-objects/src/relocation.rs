@@ -10,7 +10,7 @@ use clast_planner::stripe::StripeGeometry;
 use clast_protocol::record::ChunkKind;
 use clast_runtime::compute::run_job;
 use clast_stripes::pending::PendingChunk;
-use clast_stripes::write::{FileId, PendingStripe};
+use clast_stripes::write::{FileId, PendingStripe, StripeData};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{ObjectError, Objects};
@@ -107,9 +107,10 @@ impl Objects {
             return Ok(self.writer.store_stripe(kind, data).await?);
         }
         let (length, geometry) = (stripe.length(), Some(stripe.geometry()));
-        let copy = self
-            .copy_stripe(content, offset..offset + length, kind, geometry)
-            .await?;
+        let ranges = vec![(content.clone(), offset..offset + length)];
+        let mut data = self.read_stripe(ranges, geometry).await?;
+        data.file_id = Some(FileId::from_stripes(content)).filter(|_| kind == ChunkKind::FileData);
+        let copy = self.writer.store_stripe(kind, data).await?;
         if !has_same_chunks(stripe, &copy.stripe) {
             // `content` is known to have these bytes, so this says nothing about the key.
             return Err(ObjectError::Unavailable(format!(
@@ -119,32 +120,28 @@ impl Objects {
         Ok(copy)
     }
 
-    /// Stores `range` of `content` as one stripe, with `geometry` or else with that of a new stripe.
-    pub(crate) async fn copy_stripe(
+    /// Reads the concatenated `ranges` into one stripe, with `geometry` or else with that of a new stripe.
+    pub(crate) async fn read_stripe(
         &self,
-        content: &StripeList,
-        range: Range<u64>,
-        kind: ChunkKind,
+        ranges: Vec<(StripeList, Range<u64>)>,
         geometry: Option<StripeGeometry>,
-    ) -> Result<PendingStripe, ObjectError> {
-        let length = (range.end - range.start) as usize;
+    ) -> Result<StripeData, ObjectError> {
+        let length =
+            (ranges.iter().map(|(_, range)| range.end - range.start)).sum::<u64>() as usize;
         // The read takes no write memory, so that it overlaps the appends of earlier stripes.
-        let read_permit = self.stripe_read_permits.acquire().await;
-        let read = (self.reader).read_buffers(content.clone(), range, REWRITE_ACCESS_KEY);
-        let (blocks, memory_permit) = read.await?;
+        let _read_permit = self.stripe_read_permits.acquire().await;
+        let read = self.reader.read_buffers(ranges, REWRITE_ACCESS_KEY);
+        let (blocks, _memory_permit) = read.await?;
         let mut buffer = self
             .writer
             .reserve_buffer(length, REWRITE_ACCESS_KEY)
             .await?;
-        let mut data = run_job(move || {
+        let job = run_job(move || {
             for block in blocks {
                 buffer.append_bytes(&block);
             }
             buffer.into_stripe(geometry)
-        })
-        .await;
-        data.file_id = Some(FileId::from_stripes(content)).filter(|_| kind == ChunkKind::FileData);
-        drop((read_permit, memory_permit));
-        Ok(self.writer.store_stripe(kind, data).await?)
+        });
+        Ok(job.await)
     }
 }

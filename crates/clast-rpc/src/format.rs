@@ -95,13 +95,15 @@ impl FormatVersion {
     pub const TIME_RANGES: Self = Self(32);
     /// The quotas of buckets, and the sizes of their open uploads.
     pub const QUOTAS: Self = Self(32);
+    /// Several parts of an upload can own one stripe together.
+    pub const PART_GROUPS: Self = Self(33);
 
     /// The oldest version in which a cluster runs. A peer that does not support it is refused, so a
     /// gateway activates it without asking. Earlier versions remain only in stored data and logs.
     pub const OLDEST_RUNNING: Self = Self::V18;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::TIME_RANGES;
+    pub const LATEST: Self = Self::PART_GROUPS;
 }
 
 impl fmt::Display for FormatVersion {

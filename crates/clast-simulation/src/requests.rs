@@ -133,6 +133,7 @@ pub async fn upload_part(
     source: PartSource,
 ) -> anyhow::Result<()> {
     let objects = gateway.objects();
+    let part = objects.start_part(upload.clone(), number)?;
     objects.get_upload(&upload).await?;
     let content = match source {
         PartSource::Body(bytes) => {
@@ -148,7 +149,7 @@ pub async fn upload_part(
         }
     };
     Ok(objects
-        .commit_part(&upload, number, content, number.to_string(), None)
+        .commit_part(part, content, number.to_string(), None)
         .await?)
 }
 

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use clast_gateway::Gateway;
 use clast_metadata::{ObjectAttributes, Part, UniqueId, Upload, UploadRef};
-use clast_objects::{ObjectError, QuotaSubject, validate_part_number};
+use clast_objects::{IncomingPart, ObjectError, QuotaSubject};
 use clast_planner::Timestamp;
 use clast_stripes::write::{Content, ContentTarget, FileId};
 use s3s::{S3Request, S3Response, S3Result, dto, s3_error};
@@ -19,8 +19,7 @@ use super::xml_text::check_new_key;
 
 /// A valid part number of an open upload, whose bucket has room for the part.
 pub(super) struct PartTarget {
-    upload: UploadRef,
-    number: u32,
+    part: IncomingPart,
     /// The checksum algorithm of the upload.
     pub(super) algorithm: Option<Algorithm>,
 }
@@ -33,14 +32,14 @@ impl PartTarget {
         size: u64,
     ) -> S3Result<Self> {
         let number = parse_part_number(number)?;
-        validate_part_number(number).map_s3_error()?;
-        let state = gateway.objects().get_upload(&upload).await.map_s3_error()?;
-        let check = (gateway.objects()).check_quota(QuotaSubject::Part(&upload, number), size);
+        let objects = gateway.objects();
+        let part = objects.start_part(upload, number).map_s3_error()?;
+        let state = objects.get_upload(part.upload()).await.map_s3_error()?;
+        let check = objects.check_quota(QuotaSubject::Part(part.upload(), number), size);
         check.await.map_s3_error()?;
         let algorithm = state.checksum_algorithm.as_deref().map(Algorithm::parse);
         Ok(Self {
-            upload,
-            number,
+            part,
             algorithm: algorithm.transpose()?,
         })
     }
@@ -54,7 +53,7 @@ impl PartTarget {
         let BodyDigests { etag, checksum } = digests;
         gateway
             .objects()
-            .commit_part(&self.upload, self.number, content, etag, checksum)
+            .commit_part(self.part, content, etag, checksum)
             .await
             .map_s3_error()
     }

@@ -64,7 +64,9 @@ use time_ranges::FindTimeRanges;
 use totals::{AdvanceTotals, GetTotals};
 use types::ManifestInsert;
 use unindexed::ListUnindexedKeys;
-use uploads::{AbortUpload, CompleteUpload, CreateUpload, GetUpload, ListParts, PutPart};
+use uploads::{
+    AbortUpload, CompleteUpload, CreateUpload, GetUpload, ListParts, PutPart, PutPartGroup,
+};
 use usage::{GatewayRates, ListUsage, SpaceSample, UsageBatch};
 use volume_files::ListVolumeFiles;
 
@@ -107,6 +109,7 @@ crate::request::define_machine! {
         AdvanceIndexCursor,
         DequeueRows,
         UpdateTrees,
+        PutPartGroup,
     },
     CatalogQuery {
         GetRecoveryEpoch,

@@ -1,6 +1,6 @@
 //! The queue of chunks that no manifest does or ever can refer to.
 //!
-//! A chunk enters the catalog through exactly one part or manifest insert, which owns it. A copy
+//! A chunk enters the catalog through exactly one part, group of parts or manifest insert, which owns it. A copy
 //! shares only chunks of manifests. These leave a manifest only through `superseded`, which searches
 //! for other references, so no reference count is needed.
 //!

@@ -251,9 +251,9 @@ pub struct Part {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub section_hashes: Vec<Hash>,
     /// Whether `stripes` belong to the manifest of a copy's source, and so are never released.
-    /// Otherwise no other part or manifest may refer to them.
+    /// Otherwise no manifest may refer to them, and no part outside its group.
     pub shares_chunks: bool,
-    /// The offset of the part in shared `stripes` that also contain other bytes of their source.
+    /// The offset of the part in `stripes` that also contain other bytes of their source or group.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stripe_offset: Option<u64>,
     /// Derived data.
@@ -266,6 +266,11 @@ pub struct Part {
 }
 
 impl Part {
+    /// Returns whether the part owns its stripe together with other parts of its upload.
+    pub fn is_in_group(&self) -> bool {
+        self.stripe_offset.is_some() && !self.shares_chunks
+    }
+
     /// Returns the bytes of `stripes` that form the part.
     pub fn get_range(&self) -> Range<u64> {
         let start = self.stripe_offset.unwrap_or(0);

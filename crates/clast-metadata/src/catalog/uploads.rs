@@ -1,8 +1,9 @@
 //! Multipart uploads.
 //!
-//! Three rules make it safe to release a chunk as soon as it leaves an upload:
+//! Four rules make it safe to release a chunk as soon as it leaves an upload:
 //!
 //! - A part ID is decided once. A late duplicate cannot bring back a replaced or rejected part.
+//! - The parts that own a stripe together are decided together, and the last of them releases it.
 //! - A completion names the ID of each part, so it fails if one was replaced after it was read.
 //! - A closed upload never reopens, and its parts' chunks live on only in the key's manifest.
 //!
@@ -120,65 +121,115 @@ impl Command for PutPart {
     }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Self::Response> {
-        let Self { upload, part } = &self;
-        check_part(part, profile)?;
-        if !OPEN_UPLOADS.contains(transaction, upload)? {
-            release_chunks(transaction, upload, part.iter_owned_addresses())?;
-            return Ok(Err(Rejection::NoSuchUpload));
-        }
-        let is_accepted = match PART_HISTORY.get(transaction, (upload, part.id))? {
-            Some(decision) => decision.is_accepted,
-            None if is_fenced(transaction, part)? => {
-                release_chunks(transaction, upload, part.iter_owned_addresses())?;
-                return Ok(Err(Rejection::StagingVolumeFenced));
-            }
-            None if !find_fenced(transaction, part.iter_owned_addresses())?.is_empty() => {
-                release_chunks(transaction, upload, part.iter_owned_addresses())?;
-                return Ok(Err(Rejection::RangeFenced));
-            }
-            None => {
-                let is_accepted = store_part(transaction, upload, part)?;
-                PART_HISTORY.put(
-                    transaction,
-                    (upload, part.id),
-                    &PartDecision {
-                        id: part.id,
-                        is_accepted,
-                    },
-                )?;
-                is_accepted
-            }
-        };
-        if !is_accepted {
-            release_chunks(transaction, upload, part.iter_owned_addresses())?;
-            let reason = format!("the upload exceeds the limit of {MAX_UPLOAD_CHUNK_COUNT} chunks");
-            return Ok(Err(Rejection::InvalidArgument(reason)));
-        }
-        Ok(Ok(()))
+        check_part(&self.part, self.part.shares_chunks, profile)?;
+        put_parts(transaction, &self.upload, &[self.part])
     }
 }
 
-/// Makes `part` current and releases the part that it replaces. Returns false if it does not fit.
-fn store_part(transaction: &mut Transaction, upload: &UploadRef, part: &Part) -> Outcome<bool> {
-    let replaced = PARTS.get(transaction, (upload, part.number))?;
-    let replaced_count = replaced.as_ref().map_or(0, count_part_chunks);
-    let previous_count = UPLOAD_CHUNK_COUNTS.get(transaction, upload)?.unwrap_or(0);
-    let chunk_count = previous_count.saturating_sub(replaced_count) + count_part_chunks(part);
+/// Adds all or none of the parts that own one stripe together.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PutPartGroup {
+    pub upload: UploadRef,
+    pub parts: Vec<Part>,
+}
+
+impl Command for PutPartGroup {
+    type Response = Result<(), Rejection>;
+
+    fn get_required_format(&self) -> FormatVersion {
+        FormatVersion::PART_GROUPS
+    }
+
+    fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Self::Response> {
+        ensure_argument!(!self.parts.is_empty(), "the group has no part");
+        for part in &self.parts {
+            ensure_argument!(
+                part.is_in_group() && part.stripes == self.parts[0].stripes,
+                "part {} is not a range of the stripes of its group",
+                part.number
+            );
+            check_part(part, true, profile)?;
+        }
+        put_parts(transaction, &self.upload, &self.parts)
+    }
+}
+
+/// Decides `parts`, which have the same stripes, by the ID of the first.
+fn put_parts(
+    transaction: &mut Transaction,
+    upload: &UploadRef,
+    parts: &[Part],
+) -> Outcome<Result<(), Rejection>> {
+    let (id, iter_owned) = (parts[0].id, || {
+        parts.iter().flat_map(Part::iter_owned_addresses)
+    });
+    let refuse_parts = |transaction: &mut Transaction, rejection| {
+        release_chunks(transaction, upload, iter_owned()).map(|()| Err(rejection))
+    };
+    if !OPEN_UPLOADS.contains(transaction, upload)? {
+        return refuse_parts(transaction, Rejection::NoSuchUpload);
+    }
+    let is_accepted = match PART_HISTORY.get(transaction, (upload, id))? {
+        Some(decision) => decision.is_accepted,
+        None if is_fenced(transaction, &parts[0])? => {
+            return refuse_parts(transaction, Rejection::StagingVolumeFenced);
+        }
+        None if !find_fenced(transaction, iter_owned())?.is_empty() => {
+            return refuse_parts(transaction, Rejection::RangeFenced);
+        }
+        None => {
+            let is_accepted = store_parts(transaction, upload, parts)?;
+            PART_HISTORY.put(transaction, (upload, id), &PartDecision { id, is_accepted })?;
+            is_accepted
+        }
+    };
+    if !is_accepted {
+        let reason = format!("the upload exceeds the limit of {MAX_UPLOAD_CHUNK_COUNT} chunks");
+        return refuse_parts(transaction, Rejection::InvalidArgument(reason));
+    }
+    Ok(Ok(()))
+}
+
+/// Makes `parts` current and releases the parts that they replace. Returns false if they do not fit.
+fn store_parts(transaction: &mut Transaction, upload: &UploadRef, parts: &[Part]) -> Outcome<bool> {
+    let (mut new_parts, mut replaced) = (BTreeMap::new(), Vec::new());
+    let mut chunk_count = UPLOAD_CHUNK_COUNTS.get(transaction, upload)?.unwrap_or(0);
+    for part in parts {
+        let previous = match new_parts.insert(part.number, part) {
+            Some(previous) => Some(previous.clone()),
+            None => PARTS.get(transaction, (upload, part.number))?,
+        };
+        let previous_count = previous.as_ref().map_or(0, count_part_chunks);
+        chunk_count = chunk_count.saturating_sub(previous_count) + count_part_chunks(part);
+        replaced.extend(previous);
+    }
     if chunk_count > MAX_UPLOAD_CHUNK_COUNT {
         return Ok(false);
     }
     UPLOAD_CHUNK_COUNTS.put(transaction, upload, &chunk_count)?;
-    count_part(transaction, upload, replaced.as_ref(), part)?;
-    PARTS.put(transaction, (upload, part.number), part)?;
-    if let Some(replaced) = &replaced {
-        remove_references(transaction, replaced)?;
+    for (&number, part) in &new_parts {
+        let stored = PARTS.get(transaction, (upload, number))?;
+        count_part(transaction, upload, stored.as_ref(), part)?;
+        PARTS.put(transaction, (upload, number), part)?;
     }
-    add_references(transaction, part)?;
-    queue_unreferenced(
-        transaction,
-        replaced.iter().flat_map(Part::iter_owned_addresses),
-        part.iter_addresses(),
-    )?;
+    let mut owners = Vec::from_iter(new_parts.into_values().cloned());
+    if replaced.iter().any(Part::is_in_group) {
+        let shares_stripes = |part: &Part| replaced.iter().any(|old| old.stripes == part.stripes);
+        owners.extend(
+            PARTS
+                .scan_all(transaction, upload)?
+                .into_iter()
+                .filter(shares_stripes),
+        );
+    }
+    for part in &replaced {
+        remove_references(transaction, part)?;
+    }
+    for parts in owners.chunk_by(|left, right| left.stripes == right.stripes) {
+        add_references(transaction, &parts[0])?;
+    }
+    let candidates = replaced.iter().flat_map(Part::iter_owned_addresses);
+    queue_unreferenced(transaction, candidates, owners.iter_addresses())?;
     Ok(true)
 }
 
@@ -346,13 +397,13 @@ impl Query for ListParts {
     }
 }
 
-fn check_part(part: &Part, profile: Profile) -> Outcome<()> {
+fn check_part(part: &Part, may_have_offset: bool, profile: Profile) -> Outcome<()> {
     if part.stripe_offset.is_none() {
         return check_content(&part.stripes, part.size, profile);
     }
     let (range, size) = (part.get_range(), part.stripes.size());
     ensure_argument!(
-        part.shares_chunks && range.end <= size,
+        may_have_offset && range.end <= size,
         "range {range:?} of the part is not within {size} bytes of shared stripes"
     );
     check_content(&part.stripes, size, profile)

@@ -14,7 +14,7 @@ use crate::catalog::release::{
     ListUnreferencedChunks, QueueUnreferencedChunks, RemoveUnreferencedChunks,
 };
 use crate::catalog::uploads::{
-    AbortUpload, CompleteUpload, CreateUpload, GetUpload, ListParts, PutPart,
+    AbortUpload, CompleteUpload, CreateUpload, GetUpload, ListParts, PutPart, PutPartGroup,
 };
 use crate::catalog::{CatalogCommand, CatalogQuery};
 use crate::request::{Command, Query};
@@ -182,6 +182,21 @@ impl<T: Transport> MetadataClient<T> {
         };
         Ok(self
             .propose_to_shard(self.compute_upload_shard(upload), command)
+            .await??)
+    }
+
+    /// Like [`Self::put_part`], for all or none of `parts`, which have the same stripes.
+    pub async fn put_parts(&self, upload: &UploadRef, mut parts: Vec<Part>) -> Result<()> {
+        if let Some(part) = parts.pop_if(|part| !part.is_in_group()) {
+            assert!(
+                parts.is_empty(),
+                "only the parts of a group are put together"
+            );
+            return self.put_part(upload, part).await;
+        }
+        let (shard, upload) = (self.compute_upload_shard(upload), upload.clone());
+        Ok(self
+            .propose_to_shard(shard, PutPartGroup { upload, parts })
             .await??)
     }
 

@@ -8,7 +8,7 @@ use clast_planner::*;
 
 use crate::fixture::*;
 use crate::repair::begin_repair;
-use crate::uploads::{build_part_from_chunks, complete_upload};
+use crate::uploads::{build_group, build_part, build_part_from_chunks, complete_upload};
 
 const VOLUME: VolumeId = VolumeId(VolumeId::STAGING_BASE.0 + 1);
 
@@ -119,6 +119,26 @@ async fn references_follow_the_current_parts_and_never_grow_after_a_fence() {
     let used = client.find_used_staging_volumes(volumes).await;
     assert_eq!(used.unwrap(), BTreeSet::new());
     assert!(fixture.list_released_offsets().await.is_empty());
+}
+
+#[tokio::test]
+async fn staged_stripe_of_a_group_is_referenced_until_its_last_part_is_replaced() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    let upload = create_upload(client, BUCKET, "key").await;
+    let group = build_group(&build_staged_part(0, 0..2), &[1, 2]);
+    client.put_parts(&upload, group).await.unwrap();
+    let fence = RangeSet::from(vec![(VOLUME.0, VOLUME.0 + 1)]);
+    client.fence_staging_volumes(&fence).await.unwrap();
+    let late_group = build_group(&build_staged_part(0, 2..4), &[2, 3]);
+    let result = client.put_parts(&upload, late_group).await;
+    assert_eq!(expect_rejection(result), Rejection::StagingVolumeFenced);
+    for (number, expected) in [(1, &[0, 1][..]), (2, &[])] {
+        let part = build_part(number, [number.into()]);
+        client.put_part(&upload, part).await.unwrap();
+        fixture.groups.replay_history();
+        assert_eq!(list_staged_offsets(client).await, expected);
+    }
 }
 
 #[tokio::test]

@@ -319,3 +319,59 @@ async fn part_with_a_stripe_offset_must_lie_within_shared_stripes() {
         assert_eq!(client.put_part(&upload, part).await.is_ok(), is_valid);
     }
 }
+
+/// Returns a part of one byte for each of `numbers`, which own the stripes of `whole` together.
+pub fn build_group(whole: &Part, numbers: &[u32]) -> Vec<Part> {
+    Vec::from_iter((0..).zip(numbers).map(|(offset, &number)| Part {
+        number,
+        id: UniqueId::generate(),
+        size: 1,
+        stripe_offset: Some(offset),
+        ..whole.clone()
+    }))
+}
+
+#[tokio::test]
+async fn stripes_of_a_group_are_released_with_its_last_part() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.client;
+    let upload = create_upload(client, BUCKET, "key").await;
+    let put_group = async |offsets, numbers: &[u32]| {
+        let group = build_group(&build_part(0, offsets), numbers);
+        client.put_parts(&upload, group).await
+    };
+    put_group(0..3, &[1, 2, 3]).await.unwrap();
+    client.put_part(&upload, build_part(1, [9])).await.unwrap();
+    put_group(10..13, &[2, 4, 4]).await.unwrap();
+    fixture.groups.replay_history();
+    assert!(fixture.list_released_offsets().await.is_empty());
+    put_group(20..22, &[3, 5]).await.unwrap();
+    fixture.groups.replay_history();
+    assert_eq!(fixture.list_released_offsets().await, [0, 1, 2]);
+
+    let parts = client.list_parts(&upload, 0, 10).await.unwrap().parts;
+    let offsets = Vec::from_iter(parts.iter().map(|part| part.stripe_offset));
+    assert_eq!(offsets, [None, Some(0), Some(0), Some(2), Some(1)]);
+    complete_upload(client, &upload, &parts[..2]).await.unwrap();
+    let rejection = expect_rejection(put_group(30..32, &[6, 7]).await);
+    assert_eq!(rejection, Rejection::NoSuchUpload);
+    fixture.groups.replay_history();
+    assert_eq!(
+        fixture.list_released_offsets().await,
+        [0, 1, 2, 20, 21, 30, 31]
+    );
+}
+
+#[tokio::test]
+async fn group_with_an_invalid_part_adds_none() {
+    let client = Fixture::start().await.client;
+    let upload = create_upload(&client, BUCKET, "key").await;
+    let mut different_stripes = build_group(&build_part(0, 0..2), &[1, 2]);
+    different_stripes[1].stripes = build_part(0, 2..4).stripes;
+    let beyond_stripes = build_group(&build_part(0, 0..2), &[1, 2, 3]);
+    for group in [different_stripes, beyond_stripes, Vec::new()] {
+        let rejection = expect_rejection(client.put_parts(&upload, group).await);
+        assert!(matches!(rejection, Rejection::InvalidArgument(_)));
+    }
+    assert_eq!(client.list_parts(&upload, 0, 10).await.unwrap().parts, []);
+}

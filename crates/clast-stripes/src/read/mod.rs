@@ -274,15 +274,17 @@ impl Reader {
         collect_bytes(stream).await
     }
 
-    /// Reads all segments of `range` concurrently, and waits instead of being refused. The permit
+    /// Reads all segments of `ranges` concurrently, and waits instead of being refused. The permit
     /// accounts for the memory of the buffers.
     pub async fn read_buffers(
         &self,
-        stripes: StripeList,
-        range: Range<u64>,
+        ranges: Vec<(StripeList, Range<u64>)>,
         caller: &str,
     ) -> Result<(Vec<Bytes>, Permit), ReadError> {
-        let segments = Vec::from_iter(self.split_segments(stripes, range)?);
+        let mut segments = Vec::new();
+        for (stripes, range) in ranges {
+            segments.extend(self.split_segments(stripes, range)?);
+        }
         let sum_costs = |get_cost: fn(&Segment) -> usize| segments.iter().map(get_cost).sum();
         let demand = Demand::new(Resource::ReadData, sum_costs(Segment::get_memory_cost))
             .with_bytes(Resource::Fetches, sum_costs(Segment::compute_fetch_cost));

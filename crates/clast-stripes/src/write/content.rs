@@ -3,7 +3,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clast_codec::Hash;
@@ -11,22 +11,27 @@ use clast_common::task::start_task;
 use clast_metadata::StripeList;
 use clast_planner::VolumeClass;
 use clast_planner::stripe::split_stripes;
-use clast_protocol::record::ChunkKind;
+use clast_rpc::FormatVersion;
 use clast_runtime::compute::run_job;
 use crc_fast::{CrcAlgorithm, Digest};
 use futures::Stream;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 
 use super::body::{Body, MAX_CONTENT_SIZE, ReceiveError};
 use super::index::{IndexBuilder, StoredIndex};
+use super::parts::{BufferedPart, StoredStripe};
 use super::retention::RetentionGuard;
 use super::section::Section;
-use super::stripe::{PendingStripe, StripeData};
+use super::stripe::StripeData;
 use super::{FileId, StagedCopy, WriteError, Writer};
 use crate::pending::PendingChunk;
 
 /// The bytes of one body that may await their commit, so that it leaves memory for the others.
 const MAX_UNCOMMITTED_BYTES: usize = 128 << 20;
+/// A short part is staged by itself if its trailer, checksums or time index take this much longer than
+/// its bytes. Only then can it give up its memory.
+const MAX_BUFFERING_DURATION: Duration = Duration::from_millis(500);
 
 /// Sees every byte of a body once, in order, off the I/O threads.
 pub trait ContentObserver: Send + 'static {
@@ -63,7 +68,7 @@ pub struct ContentRequest<'key> {
 }
 
 /// Bytes that are durable and committed, but not yet named by a manifest or part. Dropping them
-/// releases their space.
+/// releases their space. A short part may have a `buffered_part` instead of stripes.
 #[derive(Debug)]
 pub struct Content {
     /// The stripes, in order.
@@ -86,6 +91,8 @@ pub struct Content {
     pub started_at: Instant,
     /// The bytes of the only stripe, if that is in a staging volume.
     pub staged_copy: Option<StagedCopy>,
+    /// The bytes of a short part that remains to be stored.
+    pub buffered_part: Option<BufferedPart>,
     _retention_guards: Vec<RetentionGuard>,
 }
 
@@ -110,7 +117,17 @@ impl Writer {
         }
         let profile = self.cluster.profile;
         let max_depth = if must_store { self.get_max_depth() } else { 1 };
-        let class = must_store.then(|| self.select_volume_class(target, size, max_depth));
+        let class = match target {
+            ContentTarget::Part(_) if size < self.get_min_long_part_size() => VolumeClass::Staging,
+            _ => VolumeClass::Archive,
+        };
+        let (completion_sender, completion) = oneshot::channel::<()>();
+        let mut completion = Some(completion).filter(|_| {
+            let format = self.cluster.metadata.raft().get_active_format();
+            class == VolumeClass::Staging
+                && size < (max_depth * profile.chunk_size()) as u64
+                && format >= FormatVersion::PART_GROUPS
+        });
         let file_id = match target {
             ContentTarget::Object => FileId::generate_random(),
             ContentTarget::Part(file_id) => file_id,
@@ -137,9 +154,14 @@ impl Writer {
                     || number % max_stripe_count.div_ceil(2) == 0
                     || self.memory.is_exhausted();
                 started_at.get_or_insert_with(Instant::now);
-                if let Some(class) = class {
+                if must_store {
                     let access_key = Arc::clone(&memory.access_key);
-                    let store = Arc::clone(self).store_and_retain_stripe(data, class, access_key);
+                    let store = Arc::clone(self).store_or_buffer_stripe(
+                        data,
+                        class,
+                        access_key,
+                        completion.take(),
+                    );
                     // The receiver is dropped early only by an error that also cancels this future.
                     let _ = store_sender.send(start_task(store)).await;
                 }
@@ -160,18 +182,23 @@ impl Writer {
             let index = self.store_index(index).await?;
             Ok((observer, digest.finalize(), section_hashes, index))
         };
-        let (started_at, stripes, md5, (observer, crc64, section_hashes, index)) = tokio::try_join!(
-            receive_stripes,
-            async { Ok(collect_stripes(stores).await?) },
-            async { Ok(self.md5_scheduler.hash_sections(md5_receiver).await) },
-            build_index,
-        )?;
-        let (stripes, retentions): (Vec<_>, Vec<_>) = stripes.into_iter().unzip();
-        let (mut staged_copy, mut retention_guards) = (None, Vec::new());
-        for retention in retentions {
-            match retention {
-                Retention::Evictable(guard) => retention_guards.push(guard),
-                Retention::Staged(copy) => staged_copy = Some(copy),
+        let process_body = async {
+            let _completion_sender = completion_sender;
+            let md5 = async { Ok(self.md5_scheduler.hash_sections(md5_receiver).await) };
+            tokio::try_join!(receive_stripes, md5, build_index)
+        };
+        let ((started_at, md5, (observer, crc64, section_hashes, index)), outcomes) =
+            tokio::try_join!(process_body, async { Ok(collect_outcomes(stores).await?) })?;
+        let (mut stripes, mut retention_guards) = (Vec::new(), Vec::new());
+        let (mut staged_copy, mut buffered_part) = (None, None);
+        for outcome in outcomes {
+            match outcome {
+                StripeOutcome::Buffered(part) => buffered_part = Some(part),
+                StripeOutcome::Stored(stored) => {
+                    stripes.push(stored.pending);
+                    retention_guards.push(stored.retention_guard);
+                    staged_copy = stored.staged_copy;
+                }
             }
         }
         let (list, offset) = shared_stripes.unwrap_or_else(|| {
@@ -182,7 +209,7 @@ impl Writer {
         });
         let content = Content {
             section_hashes,
-            stripe_offset: (list.size() != size).then_some(offset),
+            stripe_offset: (!must_store && list.size() != size).then_some(offset),
             stripes: list,
             pending_chunks: stripes
                 .into_iter()
@@ -194,45 +221,43 @@ impl Writer {
             index,
             started_at,
             staged_copy,
+            buffered_part,
             _retention_guards: retention_guards,
         };
         Ok((content, observer))
     }
 
-    async fn store_and_retain_stripe(
+    /// Leaves `data` in memory if there is a `completion`, and its sender is dropped in time.
+    async fn store_or_buffer_stripe(
         self: Arc<Self>,
         data: StripeData,
         class: VolumeClass,
         access_key: Arc<str>,
-    ) -> Result<StoredStripe, WriteError> {
-        let store = self.store_stripe_in_class(class, ChunkKind::FileData, data.clone());
-        let stored = store.await?;
-        let retention = match class {
-            VolumeClass::Archive => {
-                Retention::Evictable(self.memory.retain_stripe(stored.stripe.clone(), data))
-            }
-            VolumeClass::Staging => Retention::Staged(StagedCopy::new(self, data, access_key)),
-        };
-        Ok((stored, retention))
+        completion: Option<oneshot::Receiver<()>>,
+    ) -> Result<StripeOutcome, WriteError> {
+        if let Some(completion) = completion
+            && timeout(MAX_BUFFERING_DURATION, completion).await.is_ok()
+        {
+            return Ok(StripeOutcome::Buffered(BufferedPart { data, access_key }));
+        }
+        let store = self.store_and_retain_stripe(data, class, access_key);
+        Ok(StripeOutcome::Stored(store.await?))
     }
 }
 
-/// How a request keeps the bytes of a committed stripe.
-enum Retention {
-    Evictable(RetentionGuard),
-    Staged(StagedCopy),
+enum StripeOutcome {
+    Buffered(BufferedPart),
+    Stored(StoredStripe),
 }
 
-type StoredStripe = (PendingStripe, Retention);
-
-async fn collect_stripes(
-    mut stores: mpsc::Receiver<impl Future<Output = Result<StoredStripe, WriteError>>>,
-) -> Result<Vec<StoredStripe>, WriteError> {
-    let mut stripes = Vec::new();
+async fn collect_outcomes(
+    mut stores: mpsc::Receiver<impl Future<Output = Result<StripeOutcome, WriteError>>>,
+) -> Result<Vec<StripeOutcome>, WriteError> {
+    let mut outcomes = Vec::new();
     while let Some(store) = stores.recv().await {
-        stripes.push(store.await?);
+        outcomes.push(store.await?);
     }
-    Ok(stripes)
+    Ok(outcomes)
 }
 
 /// Passes each of `sections` to `md5_sender` and shows it to `observer`. Returns their hashes.

@@ -1,7 +1,7 @@
 //! The write path: turns bytes into stripes that are durable on all holders and committed.
 //!
 //! A request receives its body stripe by stripe (`content`, `body`, `section`, `stripe`) within a memory budget
-//! (`memory`, `spool`, `retention`, `staged_copy`) and submits each to an open volume (`pool`, `selector`).
+//! (`memory`, `spool`, `retention`, `staged_copy`, `parts`) and submits each to an open volume (`pool`, `selector`).
 //! A task per volume (`volume_task`) encodes and appends the stripes (`appender`) and advances the
 //! committed length (`committer`). These are the first two steps of I8; `clast-objects`
 //! performs the others.
@@ -20,6 +20,7 @@ mod index;
 mod md5;
 mod memory;
 mod opener;
+mod parts;
 mod pool;
 mod retention;
 mod section;
@@ -55,7 +56,9 @@ pub use self::index::{EncodedIndex, IndexBuilder, IndexError, IndexTooLarge, Sto
 use self::md5::Md5Scheduler;
 use self::memory::MemoryBudget;
 pub use self::opener::{HolderCheck, Opener};
+pub use self::parts::{BufferedPart, StoredStripe};
 use self::pool::VolumePool;
+pub use self::retention::RetentionGuard;
 pub use self::selector::FileId;
 use self::spool::Spool;
 pub use self::staged_copy::StagedCopy;
@@ -185,21 +188,12 @@ impl Writer {
         setting.min(1 << (max_chunk_count / 2).max(1).ilog2())
     }
 
-    /// Returns the class of the volumes for `size` bytes. A short part is staged.
-    fn select_volume_class(
-        &self,
-        target: ContentTarget,
-        size: u64,
-        max_depth: usize,
-    ) -> VolumeClass {
-        let staging_depth = max_depth.min(self.cluster.get_view().settings().get_staging_depth());
-        if matches!(target, ContentTarget::Part(_))
-            && max_depth > 1
-            && size < (staging_depth * self.cluster.profile.chunk_size()) as u64
-        {
-            VolumeClass::Staging
-        } else {
-            VolumeClass::Archive
+    /// Returns the size from which a part is stored by itself, in an archive volume.
+    pub fn get_min_long_part_size(&self) -> u64 {
+        let staging_depth = self.cluster.get_view().settings().get_staging_depth();
+        match self.get_max_depth() {
+            1 => 0,
+            max_depth => (max_depth.min(staging_depth) * self.cluster.profile.chunk_size()) as u64,
         }
     }
 
@@ -212,13 +206,6 @@ impl Writer {
         let mut account = self.memory.open_account(access_key);
         account.is_admitted = true;
         account.reserve_buffer(length).await
-    }
-
-    /// Returns the bytes of `stripe` if the request that wrote it still has them in memory.
-    pub fn find_retained_data(&self, stripe: &Stripe) -> Option<StripeData> {
-        let mut data = self.memory.retained.find_data(stripe)?;
-        data.is_awaited = true;
-        Some(data)
     }
 
     /// Stores `bytes` as the chunks of plain stripes.

@@ -1,7 +1,7 @@
 //! Keeps committed stripes in memory until their request ends, unless another stripe needs it.
 //!
 //! If a holder fails before the acknowledgement, they are then stored again without a read from the
-//! disks of the degraded volume.
+//! disks of the degraded volume. Staged stripes are kept longer, for the completion of their upload.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -34,7 +34,7 @@ impl RetainedStripes {
 }
 
 /// Ends the retention of one stripe on drop.
-pub(crate) struct RetentionGuard(RetainedStripes, Stripe);
+pub struct RetentionGuard(RetainedStripes, Stripe);
 
 impl Drop for RetentionGuard {
     fn drop(&mut self) {
