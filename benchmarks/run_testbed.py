@@ -59,6 +59,7 @@ def create_run(arguments: argparse.Namespace, directory: Path) -> Run:
         search_start_rate=arguments.search_start,
         concurrency=arguments.concurrency or READS_IN_FLIGHT_PER_NODE * arguments.nodes,
         writer_count=arguments.writers,
+        ingest_factor=arguments.ingest_factor,
         part_size=arguments.part_size,
         failed_node_count=arguments.failed_nodes,
         is_outage_lasting=arguments.lasting_outage,

@@ -49,15 +49,16 @@ def list_missed_targets(figures: Figures, ingest_rate: float) -> list[str]:
     return [description for description, is_met in targets.items() if not is_met]
 
 
-def build_load_options(rate: float, writer_count: int) -> str:
+def build_load_options(rate: float, writer_count: int, ingest_factor: float = 1) -> str:
     """Return the options of `clast bench` for the keys and the ingest that go with `rate`."""
-    ingest = f"--ingest-rate {rate * INGEST_MEGABYTES_PER_READ:.3f} --writers {writer_count}"
+    ingest_rate = ingest_factor * rate * INGEST_MEGABYTES_PER_READ
+    ingest = f"--ingest-rate {ingest_rate:.3f} --writers {writer_count}"
     return f"--distribution mixed --zipf-exponent 0.9 {ingest if rate else ''}"
 
 
 def measure_outage(run: Run, rate: float, options: str = "") -> Figures:
     """Run the scenario at `rate` on a new cluster, with further `options` of `clast bench`."""
-    options += " " + build_load_options(rate, run.writer_count)
+    options += " " + build_load_options(rate, run.writer_count, run.ingest_factor)
     site_size = math.ceil(run.config.node_count / len(SITE_NUMBERS))
     failed_count = run.failed_node_count
     if failed_count is None:
@@ -85,7 +86,8 @@ def measure_outage(run: Run, rate: float, options: str = "") -> Figures:
 def measure_rate(run: Run, rate: float) -> list[str]:
     """Return the targets that the scenario misses at `rate`."""
     figures = measure_outage(run, rate)
-    missed_targets = list_missed_targets(figures, rate * INGEST_MEGABYTES_PER_READ)
+    ingest_rate = run.ingest_factor * rate * INGEST_MEGABYTES_PER_READ
+    missed_targets = list_missed_targets(figures, ingest_rate)
     figures |= {
         "is_passing": not (missed_targets or list_invalidating_limits(figures)),
         "missed_targets": missed_targets,

@@ -101,6 +101,13 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
         help=f"uploads in flight (default: {MIN_WRITER_COUNT}, or more at a high rate)",
     )
     add_option(
+        "--ingest-factor",
+        type=parse_positive_number,
+        default=1,
+        metavar="FACTOR",
+        help="multiplies the ingest of `main` and `burst`; 3 is a catch-up (default: %(default)s)",
+    )
+    add_option(
         "--part-size",
         metavar="SIZE",
         help="upload the dataset and the ingest in parts, such as 8MiB (default: PutObject)",
@@ -283,7 +290,8 @@ def apply_derived_defaults(arguments: argparse.Namespace) -> None:
     arguments.max_file_size = MAX_LARGE_FILE_SIZE if arguments.large_files else MAX_FILE_SIZE
     if arguments.writers is None:
         is_main_job = arguments.scenario in MAIN_JOB_SCENARIOS
-        count = max(MIN_WRITER_COUNT, is_main_job * math.ceil(rate / READ_RATE_PER_WRITER))
+        count = math.ceil(arguments.ingest_factor * rate / READ_RATE_PER_WRITER)
+        count = max(MIN_WRITER_COUNT, is_main_job * count)
         if arguments.large_files:
             # Each writer holds a whole file in memory, so they get twice the bytes in flight.
             size_ratio = (MIN_FILE_SIZE + MAX_FILE_SIZE) / (MIN_FILE_SIZE + MAX_LARGE_FILE_SIZE)

@@ -40,6 +40,7 @@ class Run:
     search_start_rate: float
     concurrency: int
     writer_count: int
+    ingest_factor: float
     part_size: str | None
     failed_node_count: int | None
     is_outage_lasting: bool
