@@ -1,17 +1,20 @@
-//! Spreads the uploads of a gateway that also serves many reads, so that they do not overflow its site's link.
+//! Spreads a gateway's bursts of uploads, so that they do not overflow its site's link.
 //!
 //! A stripe leaves on about 40 connections at once, whose windows together exceed a router's buffer. The
-//! lost packets then shrink the windows of the reads that share the link. The link's rate is unknown, so
-//! the limit follows what the gateway has just transferred. journal/upload-pacing.md has the measurements.
+//! lost packets then shrink the windows of those connections, the slowest of which every later stripe awaits,
+//! and of the reads that share the link. The link's rate is unknown, so the limit follows what the gateway
+//! has just transferred. journal/upload-pacing.md has the measurements.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-/// A gateway that receives fewer bytes per second sends without a limit.
-const MIN_RECEIVE_RATE: f64 = 128e6;
-const MIN_SEND_RATE: f64 = 256e6;
+/// A gateway that receives this many bytes per second leaves most of the link to reads.
+const BUSY_RECEIVE_RATE: f64 = 128e6;
+const BUSY_SEND_RATE: f64 = 256e6;
+/// Any other may always fill a link of 10 Gbit/s, with the headers of TLS, TCP and IP.
+const IDLE_SEND_RATE: f64 = 1e9;
 /// Uploads may always add this share of the reads.
 const RECEIVE_RATE_SHARE: f64 = 0.25;
 /// Lasting uploads raise their limit by this factor in each [`MIN_SAMPLE_DURATION`].
@@ -44,12 +47,11 @@ impl Schedule {
             take_rate(&mut self.sent_bytes),
         );
         self.sample_start_time = now;
-        self.rate_limit = match receive_rate < MIN_RECEIVE_RATE {
-            true => f64::INFINITY,
-            false => (RECEIVE_RATE_SHARE * receive_rate)
-                .max(SEND_RATE_FACTOR * send_rate)
-                .max(MIN_SEND_RATE),
+        let min_rate = match receive_rate < BUSY_RECEIVE_RATE {
+            true => IDLE_SEND_RATE,
+            false => (RECEIVE_RATE_SHARE * receive_rate).max(BUSY_SEND_RATE),
         };
+        self.rate_limit = min_rate.max(SEND_RATE_FACTOR * send_rate);
     }
 }
 
@@ -59,7 +61,7 @@ impl Pacer {
             sample_start_time: Instant::now(),
             received_bytes: 0,
             sent_bytes: 0,
-            rate_limit: f64::INFINITY,
+            rate_limit: IDLE_SEND_RATE,
             end_time: Instant::now(),
         }))
     }
@@ -112,11 +114,12 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_a_burst_beside_many_reads_is_delayed() {
-        assert_eq!(time_upload(50e6, 128).await, 0.0);
+    async fn burst_is_delayed_most_beside_many_reads() {
+        assert!((0.1..0.15).contains(&time_upload(50e6, 128).await));
         assert!((0.45..0.55).contains(&time_upload(700e6, 128).await));
         assert!((0.1..0.15).contains(&time_upload(4e9, 128).await));
-        // At the initial limit, this would take 100 s.
+        // At the initial limit, this would take 25 and 100 s.
+        assert!(time_upload(50e6, 25_600).await < 7.0);
         assert!(time_upload(700e6, 25_600).await < 12.0);
     }
 }
