@@ -60,6 +60,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [Write speed](write-speed.md)
 - [Writing stripes](stripe-writes.md)
 - [Stripes for multipart uploads](staging.md)
+- [Short parts that arrive together share a stripe](part-groups.md)
+- [The CPU time of uploads](upload-cpu.md)
 - [Active volumes](active-volumes.md)
 - [Repeated writes and the restoration of a key](repeated-writes.md)
 
