@@ -33,3 +33,16 @@ A successor can sort before the cursor while the old file sorts after it, so tha
 clock would drop acknowledged files. The cursor instead has the time of the first page, and later pages keep the files that were superseded after it. Only that rule depends on the gateways' clocks.
 
 ## Measurements
+
+All are of a development build (optimization level 1), on a 32-core machine with a load average of 250 to 450. [time-ranges.md](../docs/time-ranges.md#cost) has the searches of a large catalog.
+Only a pattern that is selective after a wildcard grows with the catalog, until its scan by time costs as much as a seek for each source. The ratio of 16 rows to a seek is an estimate, and was not tuned.
+
+`benchmarks/commands.py --workloads time_ranges --file-count 1000`, on 60 nodes, in one run with medians of 5:
+
+| | HTTP | `clast find` |
+|---|---|---|
+| 1 file | 58 ms | 183 ms |
+| 1,000 files | 73 ms | 237 ms |
+| 1,000 files, `asof` | 168 ms | 383 ms |
+
+`clast put` of those files took 51 s without ranges and 55 s with them; on 12 nodes with the small profile, 24 and 41 s. The load changed by more than that between steps, so the cost of a range at the upload remains unmeasured.
