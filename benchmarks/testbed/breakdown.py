@@ -24,6 +24,18 @@ PHASES = {
     "link": "link, and CPU at both ends",
     "cpu": "CPU after the last response",
 }
+REPAIR_PHASES = {
+    "certify": "drawing and certifying rows",
+    "begin": "the command that begins them",
+    "site_rate": "waiting for the rate between sites",
+    "open": "opening the new file",
+    "admission": "waiting for permits and node rates",
+    "cross_site_chain": "a chain across sites",
+    "site_chain": "a chain within a site",
+    "sync": "syncing the new file",
+    "audit": "the audit",
+    "commit": "the commit, and a new view",
+}
 LISTED_COUNT = 5
 Rows = list[list[str]]
 
@@ -204,14 +216,28 @@ def describe_repair(figures: dict[str, Any]) -> list[str]:
     return [f"Repair of {size}, s from the failure (start, half, 90%, all): {times}"]
 
 
-def format_breakdown(figures: dict[str, Any]) -> list[str]:
-    if "read_count" not in figures or "gateway_metrics" not in figures:
-        return []
-    sections = [
-        describe_limits(figures),
-        describe_reads(figures) + describe_runs(figures),
-        describe_disks(figures) + describe_utilization(figures),
-        describe_repair(figures),
+def describe_repair_phases(figures: dict[str, Any]) -> list[str]:
+    counts, seconds = (
+        group_series(figures["gateway_metrics"], f"repair_{name}_total", "phase")
+        for name in ["phases", "phase_seconds"]
+    )
+    rows = [
+        [f"  {label}", f"{counts[phase]:.0f}", f"{1e3 * seconds[phase] / counts[phase]:,.0f}"]
+        for phase, label in REPAIR_PHASES.items()
+        if counts[phase]
     ]
+    return align_columns([["Phases of transfers", "count", "mean, ms"], *rows]) if rows else []
+
+
+def format_breakdown(figures: dict[str, Any]) -> list[str]:
+    if "gateway_metrics" not in figures:
+        return []
+    sections = [describe_repair(figures) + describe_repair_phases(figures)]
+    if "read_count" in figures:
+        sections[:0] = [
+            describe_limits(figures),
+            describe_reads(figures) + describe_runs(figures),
+            describe_disks(figures) + describe_utilization(figures),
+        ]
     lines = [line for section in sections if section for line in [*section, ""]]
-    return [f"Where the time goes ({figures['name']}):", *lines]
+    return [f"Where the time goes ({figures['name']}):", *lines] if lines else []

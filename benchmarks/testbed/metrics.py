@@ -13,7 +13,7 @@ from typing import Any
 
 # A scrape of the nodes takes 5 s if one is paused.
 TIMEOUT_SECONDS = 20
-SERIES_PATTERN = re.compile(r"^clast_((?:read|node_queue)_\S+) (\S+)$", re.MULTILINE)
+SERIES_PATTERN = re.compile(r"^clast_((?:read|repair_phases?|node_queue)_\S+) (\S+)$", re.MULTILINE)
 LABEL_PATTERN = re.compile(r'(\w+)="([^"]*)"')
 # Values by series, such as `read_fetches_total{max_ms="50",response="direct"}`.
 Metrics = dict[str, float]
@@ -27,7 +27,7 @@ def enter_site(site: str) -> None:
 
 
 def fetch_metrics(admin_endpoint: str, path: str) -> Metrics:
-    """Return the series of reads and of disk queues, or none if the gateway does not answer."""
+    """Return the series of reads, repair phases and disk queues, or none without an answer."""
     address = admin_endpoint.removeprefix("http://")
     with closing(http.client.HTTPConnection(address, timeout=TIMEOUT_SECONDS)) as client:
         try:

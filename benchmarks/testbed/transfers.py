@@ -18,6 +18,7 @@ from testbed.conditions import apply_conditions
 from testbed.costs import Figures, compute_costs, take_sample
 from testbed.emulators import SITE_NUMBERS
 from testbed.load import BenchProcess, compute_quantile, select_repair_seconds, store_dataset
+from testbed.metrics import scrape_gateways, sum_increases
 from testbed.outage import REPAIR_TIMEOUT_SECONDS, Repair
 from testbed.run import Run
 
@@ -243,11 +244,14 @@ def measure_event(
     print_progress(f"Measuring: {name}")
     testbed = events.testbed
     node_rate = get_node_rate(testbed)
-    volumes, start = testbed.list_volumes(), take_sample(testbed)
+    gateways = testbed.load_cluster_file()["gateways"]
+    volumes, first_scrapes = testbed.list_volumes(), scrape_gateways(gateways)
+    start = take_sample(testbed)
     start_event()
     repair, slots = monitor_transfers(events, volumes)
     figures = repair.compute_figures()
     figures |= compute_costs(start, take_sample(testbed), "MB restored", figures["repair_mb"])
+    figures["gateway_metrics"] = sum_increases(first_scrapes, scrape_gateways(gateways))
     if figures["repair_end_seconds"] is not None:
         seconds = repair.end_time - repair.start_time
         disk_rate = (1 - read_utilization) * DISK_BYTES_PER_SECOND

@@ -139,7 +139,8 @@ impl Coordinator {
             () = self.wait_until_repair_is_due(&planned), if is_move => return Err(RepairError::PlanObsolete),
             result = run_transfers(self, &planned, &reverified, is_move) => result?,
         };
-        self.commit_transfers(&planned, &omitted).await?;
+        let commit = self.commit_transfers(&planned, &omitted);
+        self.metrics.measure_phase(id, "commit", commit).await?;
         // The new files have the ranges that were released after their transfer.
         for node in planned.transfers.iter().map(|transfer| transfer.node) {
             let cluster = Arc::clone(cluster);
@@ -222,17 +223,20 @@ impl Coordinator {
         newcomers: &[Newcomer],
         certification_timeout: Duration,
     ) -> Result<Arc<Volume>, MetadataError> {
-        let targets = self
-            .planner
-            .draw_certified_targets(view, volume, newcomers, certification_timeout)
-            .await;
-        let targets = targets
+        let drawing =
+            (self.planner).draw_certified_targets(view, volume, newcomers, certification_timeout);
+        let targets = (self
+            .metrics
+            .measure_phase(volume.id, "certify", drawing)
+            .await)
             .into_iter()
             .map(|Target { slot, node, row }| TransferTarget { slot, node, row });
         let metadata = &self.cluster.metadata;
-        metadata
-            .begin_repair(volume.id, volume.epoch, targets.collect())
-            .await
+        let proposal = metadata.begin_repair(volume.id, volume.epoch, targets.collect());
+        (self
+            .metrics
+            .measure_phase(volume.id, "begin", proposal)
+            .await)
             .map(Arc::new)
     }
 

@@ -1,10 +1,16 @@
 //! This gateway's repair metrics. The cluster-wide byte counters are in the cluster view.
 
+use std::sync::atomic::AtomicU64;
+use std::time::Instant;
+
+use clast_planner::VolumeId;
 use clast_runtime::metrics::AddMetric;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+
+type PhaseLabels = [(&'static str, &'static str); 1];
 
 #[derive(Default)]
 pub(super) struct RepairMetrics {
@@ -17,6 +23,8 @@ pub(super) struct RepairMetrics {
     pub commits: Counter,
     pub chain_failures: Counter,
     pub audit_failures: Counter,
+    phases: Family<PhaseLabels, Counter>,
+    phase_seconds: Family<PhaseLabels, Counter<f64, AtomicU64>>,
 }
 
 impl RepairMetrics {
@@ -43,6 +51,24 @@ impl RepairMetrics {
             chain_failures: registry.add_metric("chain_failures", "Recode chains that failed"),
             audit_failures: registry
                 .add_metric("audit_failures", "Recoded spans that failed their audit"),
+            phases: registry.add_metric("phases", "Finished phases of repairs and moves"),
+            phase_seconds: registry.add_metric("phase_seconds", "Time in those phases"),
         }
+    }
+
+    /// Awaits `work`, and records its duration as that of `phase`.
+    pub async fn measure_phase<T>(
+        &self,
+        volume: VolumeId,
+        phase: &'static str,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let start_time = Instant::now();
+        let output = work.await;
+        let (labels, seconds) = ([("phase", phase)], start_time.elapsed().as_secs_f64());
+        self.phases.get_or_create(&labels).inc();
+        self.phase_seconds.get_or_create(&labels).inc_by(seconds);
+        tracing::debug!(%volume, phase, seconds, "repair phase ended");
+        output
     }
 }

@@ -102,14 +102,9 @@ impl RepairSpan<'_> {
             ..
         } = self.coordinator;
         let RangePlan { range, chains } = &self.plan;
-        let length_limit = throttle
-            .acquire_tokens(
-                cluster,
-                self.view.topology(),
-                &self.plan,
-                self.get_length_limit(),
-            )
-            .await;
+        let (topology, max_length) = (self.view.topology(), self.get_length_limit());
+        let tokens = throttle.acquire_tokens(cluster, topology, &self.plan, max_length);
+        let length_limit = self.measure_phase("site_rate", tokens).await;
         let runs = (0..chains.len()).map(|index| self.stream_chain(index, length_limit));
         let reports = try_join_all(runs).await.inspect_err(|_| {
             metrics.chain_failures.inc();
@@ -145,7 +140,7 @@ impl RepairSpan<'_> {
         }
         #[cfg(feature = "fault-injection")]
         audits.retain(|_| !clast_faults::is_fault_set("skip_repair_audit"));
-        try_join_all(audits).await?;
+        self.measure_phase("audit", try_join_all(audits)).await?;
         Ok(ends.iter().copied().fold(self.plan.range.end, u64::min))
     }
 
@@ -213,27 +208,33 @@ impl RepairSpan<'_> {
     ) -> Result<ChainReport, SpanFailure> {
         let (cluster, chain) = (&self.coordinator.cluster, &self.plan.chains[chain_index]);
         let to_failure = |error| self.build_failure(chain_index, error);
-        let run = ChainRun::begin_transfers(
+        let opening = ChainRun::begin_transfers(
             &cluster.rpc,
             plan,
             self.volume.committed_length,
             self.volume.layout,
-        )
-        .await
-        .map_err(to_failure)?;
+        );
+        let run = (self.measure_phase("open", opening).await).map_err(to_failure)?;
 
         let margin =
             RepairPriority::new(cluster.profile, &self.volume, self.view.topology()).margin;
         let admission = ChainAdmission::new(self.coordinator, chain, plan);
         let (arrival_time, mut start_time) = (Instant::now(), None);
         let stream = async {
-            let _permit = admission.acquire_permit(margin, &mut wait.delay).await;
+            let permit = admission.acquire_permit(margin, &mut wait.delay);
+            let _permit = self.measure_phase("admission", permit).await;
             start_time = Some(Instant::now());
             self.begin_trace(chain_index, plan).await?;
             let clock_lag = *self.coordinator.clock_lag.lock();
-            run.stream_records(&cluster.keys.gateway, clock_lag)
-                .await
-                .map_err(to_failure)
+            let streaming = run.stream_records(&cluster.keys.gateway, clock_lag);
+            let site = plan.targets[0].site;
+            let is_local = plan.hops.iter().all(|hop| hop.site == site);
+            let phase = if is_local {
+                "site_chain"
+            } else {
+                "cross_site_chain"
+            };
+            (self.measure_phase(phase, streaming).await).map_err(to_failure)
         };
         let result = tokio::select! {
             result = stream => result,
@@ -257,8 +258,17 @@ impl RepairSpan<'_> {
                 return Err(failure);
             }
         };
-        run.finish_transfers(report.end).await.map_err(to_failure)?;
+        let syncing = run.finish_transfers(report.end);
+        (self.measure_phase("sync", syncing).await).map_err(to_failure)?;
         Ok(report)
+    }
+
+    async fn measure_phase<T>(&self, phase: &'static str, work: impl Future<Output = T>) -> T {
+        (self
+            .coordinator
+            .metrics
+            .measure_phase(self.volume.id, phase, work))
+        .await
     }
 
     /// Returns the bytes that the targets of `chain` receive if it ends at `end`.
