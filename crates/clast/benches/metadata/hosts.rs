@@ -7,8 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use clast_authority::Authority;
 use clast_metadata::{MetadataClient, MetadataError, NodeRegistration, create_machines};
-use clast_planner::NodeId;
-use clast_protocol::{ListSlots, NodeReport, OpenSlot, Probe, RepairTraffic, SlotError};
+use clast_planner::{Disk, NodeId};
+use clast_protocol::{
+    BeginTransfer, DirectoryReport, FindSlotHeaders, FinishTransfer, ListSlotHeaders, ListSlots,
+    NodeReport, OpenSlot, Probe, RepairTraffic, SlotError,
+};
 use clast_raft::{HostConfig, RaftClient, RaftHost, Timing};
 use clast_rpc::{Client, Lane, Method, Payload, Role, Router, TransportConfig};
 use futures::future::{join_all, try_join_all};
@@ -22,6 +25,7 @@ use crate::measurement::wait_until;
 use crate::{Options, PROFILE};
 
 const NODE_CAPACITY: u64 = 400_000_000_000_000;
+const DISKS_PER_NODE: usize = 19;
 /// Short enough that a new voter needs a snapshot although the log consists of batches.
 const RETAINED_ENTRY_COUNT: u64 = 100;
 
@@ -173,9 +177,16 @@ fn build_router() -> Router {
         }
     });
     router.register(move |_, Probe, _| {
+        let directories = (0..DISKS_PER_NODE).map(|index| DirectoryReport {
+            disk: Disk {
+                directory: format!("/srv/disk{index}/clast"),
+                ..Disk::default()
+            },
+            ..DirectoryReport::default()
+        });
         let report = NodeReport {
             draining_disks: Default::default(),
-            directories: Vec::new(),
+            directories: directories.collect(),
             down_slots: Vec::new(),
             ready: true,
             is_stopping: false,
@@ -193,6 +204,10 @@ fn build_router() -> Router {
     });
     router.register(|_, ListSlots, _| async { Ok((Vec::new(), Payload::empty())) });
     router.register(|_, _: OpenSlot, _| async { Ok(((), Payload::empty())) });
+    router.register(|_, ListSlotHeaders, _| async { Ok((Vec::new(), Payload::empty())) });
+    router.register(|_, _: FindSlotHeaders, _| async { Ok((Vec::new(), Payload::empty())) });
+    router.register(|_, _: BeginTransfer, _| async { Ok(((), Payload::empty())) });
+    router.register(|_, _: FinishTransfer, _| async { Ok(((), Payload::empty())) });
     router
 }
 

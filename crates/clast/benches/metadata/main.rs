@@ -19,6 +19,7 @@ mod memory;
 mod replacement;
 mod time_queries;
 mod time_ranges;
+mod transfers;
 mod volumes;
 
 use std::path::PathBuf;
@@ -34,6 +35,7 @@ use tokio::runtime::Builder;
 use crate::catalog::Content;
 use crate::hosts::Cluster;
 use crate::measurement::{print_result, read_anonymous_memory};
+use crate::volumes::VolumeShape;
 
 const PROFILE: Profile = Profile::DEFAULT;
 
@@ -71,6 +73,9 @@ struct Options {
     /// Number of consecutive files that one further station has for those queries. The default is ten years
     #[arg(long, default_value_t = 315_576, value_parser = clap::value_parser!(u64).range(2..))]
     long_station_files: u64,
+    /// Measure only repairs and moves, of volumes whose data is all released
+    #[arg(long, conflicts_with = "time_queries")]
+    transfers: bool,
     /// Passed by `cargo bench`
     #[arg(long, hide = true)]
     bench: bool,
@@ -88,7 +93,7 @@ async fn measure_cluster(options: &Options) -> anyhow::Result<()> {
         println!("{volume_count} volumes, {file_count} files");
         let start = Instant::now();
         tokio::try_join!(
-            volumes::load_volumes(&cluster, new_volume_count),
+            volumes::load_volumes(&cluster, new_volume_count, VolumeShape::FULL),
             bulk_load::load_manifests(&cluster.client, new_files, Content::Chunks)
         )?;
         print_result("Loading", format!("{:.1?}", start.elapsed()));
@@ -133,6 +138,9 @@ fn main() -> anyhow::Result<()> {
         (Some(options), _) => runtime.block_on(gateway::measure_gateway(options)),
         (None, Some(directory)) => {
             runtime.block_on(time_queries::measure_time_queries(&options, directory))
+        }
+        (None, None) if options.transfers => {
+            runtime.block_on(transfers::measure_transfers(&options))
         }
         (None, None) => runtime.block_on(measure_cluster(&options)),
     }

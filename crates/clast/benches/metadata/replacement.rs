@@ -22,7 +22,7 @@ async fn describe_group(client: &MetadataClient, group: GroupId) -> GroupDescrip
 }
 
 /// Returns the latency of each write, and the number of those that failed.
-async fn write_until_cancelled(
+pub async fn write_until_cancelled(
     client: MetadataClient,
     group: GroupId,
     cancellation: CancellationToken,
