@@ -84,6 +84,29 @@ def test_grid_carries_reads_and_writes_through_the_loss_of_a_site(clast_binary, 
         assert read_object(client, BUCKET, "before") == data
 
 
+def test_sites_reboot_in_turn_without_repair_while_rebalancing_is_off(clast_binary, tmp_path):
+    with start_cluster(clast_binary, tmp_path, "--gateways", "1", *NO_REPAIR) as cluster:
+        cluster.get_report("cluster", "set", "--rebalance", "off")
+        client, data = cluster.create_client(), generate_bytes(MIB)
+        client.create_bucket(Bucket=BUCKET)
+        sites = ["site-1", "site-2"]
+        for site in sites:
+            nodes = list_site_nodes(cluster, site)
+            wait_until(
+                lambda nodes=nodes: (
+                    cluster.run_command("cluster", "ok-to-stop", *nodes).returncode == 0
+                ),
+                f"{site} may stop",
+            )
+            kill_nodes(cluster, nodes)
+            client.put_object(Bucket=BUCKET, Key=site, Body=data)
+            # This volume would not survive the next site and one more node.
+            slots = get_volume(cluster, site)["slots"]
+            assert list(Counter(slot["site"] for slot in slots).values()) == [10] * 5
+            cluster.run_dev_command("start", *nodes)
+        assert all(read_object(client, BUCKET, site) == data for site in sites)
+
+
 def test_both_layouts_are_recovered_with_minted_rows_and_ten_holders_absent(clast_binary, tmp_path):
     options = ["--gateways", "1", "--repair-delay", "1s", "--layout", "groups"]
     with start_cluster(clast_binary, tmp_path, *options, CLAST_MAY_BOOTSTRAP="true") as cluster:

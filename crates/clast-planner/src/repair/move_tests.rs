@@ -260,19 +260,21 @@ fn joining_nodes_get_their_share_by_capacity_and_nothing_else_moves() {
 }
 
 #[test]
-fn groups_placed_during_a_site_outage_move_home() {
-    let mut cluster = Cluster::new(6, 10);
-    cluster.modify_nodes(0..10, |node| {
-        node.liveness = Liveness::Down {
-            since: Timestamp(0),
-        }
-    });
-    cluster.add_mixed_volumes(20);
-    cluster.apply_moves(Immediate);
-    cluster.modify_nodes(0..10, |node| node.liveness = Liveness::Up);
-    cluster.apply_moves(Immediate);
-    assert!(cluster.has_one_site_per_group());
-    assert_eq!(cluster.cross_site_move_count, 40 * PROFILE.min_group_size());
+fn groups_placed_during_a_site_outage_move_home_even_without_rebalancing() {
+    for rebalancing in [Immediate, Disabled] {
+        let mut cluster = Cluster::new(6, 10);
+        cluster.modify_nodes(0..10, |node| {
+            node.liveness = Liveness::Down {
+                since: Timestamp(0),
+            }
+        });
+        cluster.add_mixed_volumes(20);
+        cluster.apply_moves(rebalancing);
+        cluster.modify_nodes(0..10, |node| node.liveness = Liveness::Up);
+        cluster.apply_moves(rebalancing);
+        assert!(cluster.has_one_site_per_group());
+        assert_eq!(cluster.cross_site_move_count, 40 * PROFILE.min_group_size());
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
-use clast_codec::{LayoutKind, Profile};
+use clast_codec::{LayoutKind, Profile, SlotSet};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -52,7 +52,7 @@ impl Site<'_> {
 /// Which moves are planned besides those of drains.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rebalancing {
-    /// None.
+    /// Only those without which a volume would keep a site from stopping.
     Disabled,
     /// New volumes are expected soon, so a small imbalance is left to their placement. An open
     /// volume is not moved, because its seal would make the owner create another.
@@ -141,7 +141,11 @@ impl<'a> MovePlanner<'a> {
             Rebalancing::Immediate => true,
         };
         let mut moves = self.plan_drain(volume, rng);
-        if moves.is_empty() && may_rebalance {
+        let may_return = || {
+            may_rebalance
+                || (self.rebalancing == Rebalancing::Disabled && self.has_overloaded_site(volume))
+        };
+        if moves.is_empty() && may_return() {
             moves = self.plan_returns(volume, rng);
         }
         if moves.is_empty() && may_rebalance {
@@ -178,14 +182,32 @@ impl<'a> MovePlanner<'a> {
         let (Some(source), Some(target)) = (source, target) else {
             return false;
         };
+        let may_rebalance = self.rebalancing != Rebalancing::Disabled;
         let is_improvement = if source.site == target.site {
-            source.id != target.id && self.get_load(target, 0) < self.get_load(source, 1)
+            may_rebalance
+                && source.id != target.id
+                && self.get_load(target, 0) < self.get_load(source, 1)
         } else {
-            self.assign_home_sites(volume)[volume.get_layout(self.profile).group_of(index)]
-                == Some(target.site)
+            (may_rebalance || self.has_overloaded_site(volume))
+                && self.assign_home_sites(volume)[volume.get_layout(self.profile).group_of(index)]
+                    == Some(target.site)
         };
-        volume.slots[index].is_draining(self.topology)
-            || (self.rebalancing != Rebalancing::Disabled && is_improvement)
+        volume.slots[index].is_draining(self.topology) || is_improvement
+    }
+
+    /// Returns whether borrowed slots make the loss of a site leave `volume` a smaller margin than the
+    /// loss of a group would. A site above the tolerance is that of a pilot, which has no such margin.
+    fn has_overloaded_site(&self, volume: &Volume) -> bool {
+        let layout = volume.get_layout(self.profile);
+        let mut site_slots = BTreeMap::<_, SlotSet>::new();
+        for (index, site) in self.list_slot_sites(volume).into_iter().enumerate() {
+            site_slots.entry(site).or_default().insert(index);
+        }
+        let margins = site_slots
+            .into_values()
+            .map(|slots| layout.get_margin(slots));
+        let group_margin = layout.get_margin(layout.group_slots(0).collect());
+        (margins.min()).is_some_and(|margin| (0..group_margin).contains(&margin))
     }
 
     fn plan_drain(&self, volume: &Volume, rng: &mut impl Rng) -> Vec<Newcomer> {
