@@ -149,7 +149,8 @@ fn get_length_limit(rate: f64, fragment_count: usize) -> u64 {
     (rate * MAX_SPAN_SECONDS / fragment_count as f64) as u64
 }
 
-fn get_node_length_limit(view: &ClusterView, chains: &[Chain]) -> u64 {
+/// Returns the longest span of `chains` that takes at most [`MAX_SPAN_SECONDS`] of any node's rate.
+pub(super) fn get_node_length_limit(view: &ClusterView, chains: &[Chain]) -> u64 {
     // The fragments per chunk that each node sends, and receives.
     let mut counts = BTreeMap::<NodeId, [usize; 2]>::new();
     for (sender, receiver, count) in chains.iter().flat_map(Chain::iter_edges) {

@@ -1,6 +1,6 @@
 //! Fills and audits the staged slot files of a volume.
 //!
-//! Each group advances on its own, span by span, and audits one span while it streams the next.
+//! Each group, or each slot that its cross group can restore, advances on its own, span by span, and audits one span while it streams the next.
 //! The helpers are planned anew for every span, so a helper that dies, stalls or has a damaged
 //! range costs at most two spans. What a chain has stored before a helper stops answering is audited
 //! and kept.
@@ -32,6 +32,7 @@ use super::reverification::ReverifiedRanges;
 use super::silence::is_silent;
 use super::span::{RepairSpan, SpanFailure, StreamReport};
 use super::stalls::StallHistory;
+use super::throttle::get_node_length_limit;
 use super::{Coordinator, RepairError, may_omit_ranges};
 
 /// A transfer that advances tries excluded helpers again this long after its last failure, because
@@ -52,12 +53,20 @@ pub(super) async fn run_transfers(
 ) -> Result<Omissions, RepairError> {
     // An audited prefix is never written again, so only transfers with equal ones share a chain.
     let mut groups = BTreeMap::<_, Vec<&Transfer>>::new();
+    let layout = volume.get_layout(coordinator.cluster.profile);
+    let lost = volume.find_unavailable_slots(coordinator.cluster.get_view().topology());
     for transfer in &volume.transfers {
-        let group = volume
-            .get_layout(coordinator.cluster.profile)
-            .group_of(transfer.slot.as_usize());
+        let slot = transfer.slot.as_usize();
+        // A slot with a cross group of its own shares no helper, so it need not share their failures.
+        let cross_group = layout.cross_group_of(slot).filter(|&cross_group| {
+            (lost.iter())
+                .all(|other| other == slot || layout.cross_group_of(other) != Some(cross_group))
+        });
         groups
-            .entry((group, transfer.audited_length))
+            .entry((
+                (layout.group_of(slot), cross_group),
+                transfer.audited_length,
+            ))
             .or_default()
             .push(transfer);
     }
@@ -87,6 +96,11 @@ pub(super) async fn run_transfers(
     }
     let omissions = futures::future::try_join_all(runs).await?;
     Ok(omissions.into_iter().flatten().collect())
+}
+
+/// With one row in transit, a linear chain sends as much as one with sources, and no hop receives from all others.
+fn has_one_row(plan: &RangePlan) -> bool {
+    plan.chains.iter().all(|chain| chain.targets.len() == 1)
 }
 
 struct GroupTransfer<'a> {
@@ -170,9 +184,7 @@ impl<'a> GroupTransfer<'a> {
 
     fn record_rate(&mut self, span: &RepairSpan<'_>, report: &StreamReport) {
         (self.stalls.avoided_helpers).extend(&report.overruled_nodes);
-        // With one row in transit, a linear chain sends as much, and no hop receives from all others.
-        let has_one_row = (span.plan.chains.iter()).all(|chain| chain.targets.len() == 1);
-        self.constraints.excludes_sources |= report.is_throttled && has_one_row;
+        self.constraints.excludes_sources |= report.is_throttled && has_one_row(&span.plan);
         // A move gets little of a busy disk, and the hops of a traced span read one after another.
         if !self.is_move && !span.is_traced() {
             let chains = span.plan.chains.iter();
@@ -220,7 +232,14 @@ impl<'a> GroupTransfer<'a> {
         avoided_helpers.extend(self.list_slow_helpers(view.topology(), volume));
         let partial = match volume.released.find_gaps(offset..length).into_iter().next() {
             Some(range) => {
-                self.plan_chains(&view, volume, &targets, range, is_traced, &avoided_helpers)?
+                let plan_chains = |is_linear| {
+                    let range = range.clone();
+                    self.plan_chains(&view, volume, &targets, range, is_linear, &avoided_helpers)
+                };
+                match plan_chains(is_traced)? {
+                    partial if self.overloads_hop(&view, &partial.plan) => plan_chains(true)?,
+                    partial => partial,
+                }
             }
             None => RangePlan {
                 range: length..length,
@@ -249,6 +268,14 @@ impl<'a> GroupTransfer<'a> {
             view,
             plan,
         })
+    }
+
+    /// Returns whether the rate of a hop with sources would shorten the span, although `plan` could be linear.
+    fn overloads_hop(&self, view: &ClusterView, plan: &RangePlan) -> bool {
+        let max_length = get_batch_length(self.coordinator.cluster.profile);
+        has_one_row(plan)
+            && get_node_length_limit(view, &plan.chains)
+                < max_length.min(plan.range.end - plan.range.start)
     }
 
     /// Returns the holders whose link or site is slow. If a newcomer is slow too, the fault may be the
@@ -291,7 +318,7 @@ impl<'a> GroupTransfer<'a> {
         volume: &Volume,
         targets: &[Target],
         range: Range<u64>,
-        is_traced: bool,
+        is_linear: bool,
         avoided_helpers: &BTreeSet<NodeId>,
     ) -> Result<PartialPlan, RepairError> {
         let volume = &*self.reverified.clear_marks(volume);
@@ -303,7 +330,7 @@ impl<'a> GroupTransfer<'a> {
             constraints,
         };
         let mut constraints = self.constraints.clone();
-        constraints.excludes_sources |= is_traced;
+        constraints.excludes_sources |= is_linear;
         for node in volume.iter_nodes() {
             let peers = view
                 .get_findings(node)
