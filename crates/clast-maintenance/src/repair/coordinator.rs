@@ -27,6 +27,8 @@ use crate::release::deallocate_slot;
 const MAX_ATTEMPT_COUNT: usize = 8;
 /// How long a critical volume waits for fresh rows before it restores the old ones.
 const CRITICAL_CERTIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a change may take to reach the view before the view is refreshed.
+const LONG_POLL_DELAY: Duration = Duration::from_millis(200);
 const PREEMPTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Coordinator {
@@ -191,8 +193,23 @@ impl Coordinator {
             .begin_transfers(&view, volume, &newcomers, certification_timeout)
             .await?;
         // The scheduler starts the next move when the view has this one.
-        self.cluster.refresh_view().await?;
+        self.wait_for_epoch(&planned).await?;
         Ok(Some(planned))
+    }
+
+    /// Waits until the view has the epoch of `volume`. The watcher's long poll usually brings it with the
+    /// response of the command, whereas a refresh takes a quorum's round trip and waits for earlier ones.
+    async fn wait_for_epoch(&self, volume: &Volume) -> Result<(), MetadataError> {
+        let change = wait_for_view(&self.cluster, |view| {
+            let current = view.get_volume(volume.id);
+            current
+                .is_none_or(|current| current.epoch >= volume.epoch)
+                .then_some(())
+        });
+        if tokio::time::timeout(LONG_POLL_DELAY, change).await.is_err() {
+            self.cluster.refresh_view().await?;
+        }
+        Ok(())
     }
 
     /// Ignores the damage that `planned` already has, because it cannot be repaired.
@@ -291,8 +308,6 @@ impl Coordinator {
         if let Err(MetadataError::Rejected(_)) = result {
             *self.unreported_traffic.lock() += traffic;
         }
-        result?;
-        self.cluster.refresh_view().await?;
-        Ok(())
+        Ok(self.wait_for_epoch(&result?).await?)
     }
 }
