@@ -16,11 +16,11 @@ use clast_planner::{SlotFileId, Timestamp};
 use clast_protocol::record::get_record_length;
 use clast_protocol::{
     AdmitStream, Append, Audit, AuditReport, AuditTrace, BeginTrace, BeginTransfer, Combine,
-    CountHoleBytes, DISK_PROBE_TIMEOUT, Deallocate, DeleteSlot, Deliver, EndTrace, FindSlotHeaders,
-    FinishTransfer, GetElapsedTime, GetMetrics, InterruptTransfer, IoClass, IoReport,
-    ListDiskContent, ListSlotHeaders, ListSlots, MAX_READ_LENGTH, NodeMetrics, NodeReport,
-    NodeTimes, OpenSlot, Probe, ProbeDisks, Read, ReadSource, Recode, ReleaseStream,
-    ReloadDiskDrains, RepairTraffic, RunChain, SlotError, SurveySlot,
+    CountHoleBytes, DISK_PROBE_TIMEOUT, Deallocate, DeleteSlot, Deliver, EndTrace, ExchangePadding,
+    FindSlotHeaders, FinishTransfer, GetElapsedTime, GetMetrics, InterruptTransfer, IoClass,
+    IoReport, ListDiskContent, ListSlotHeaders, ListSlots, MAX_READ_LENGTH, NodeMetrics,
+    NodeReport, NodeTimes, OpenSlot, Probe, ProbeDisks, Read, ReadSource, Recode, ReleaseStream,
+    ReloadDiskDrains, RepairTraffic, RunChain, SlotError, SurveySlot, WarmUpLinks,
 };
 use clast_raft::RaftClient;
 use clast_rpc::{Bundle, Client, FormatVersion, Identity, Method, Payload, Router};
@@ -210,6 +210,13 @@ impl StorageNode {
         self.register_method(router, async |node, _, ReleaseStream { permit }, _| {
             node.stream_admission.release_permit(permit);
             add_empty_payload(Ok(()))
+        });
+        self.register_method(router, async |node, _, request: WarmUpLinks, _| {
+            chain::warm_up_links(&node.client, request).await;
+            add_empty_payload(Ok(()))
+        });
+        self.register_method(router, async |_, _, request: ExchangePadding, _| {
+            Ok(((), chain::build_padding(request.response_length)))
         });
         self.register_method(router, async |node, _, request: RunChain, _| {
             add_empty_payload(chain::drive_chain(node, request).await)

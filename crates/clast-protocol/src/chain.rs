@@ -22,7 +22,9 @@ use clast_planner::{SiteId, SlotFileId, Timestamp, VolumeEpoch};
 use clast_rpc::{CallError, Peer, Ticket};
 use serde::{Deserialize, Serialize};
 
-use crate::{IoClass, RecordSpan, RepairTraffic, SlotError, TraceId};
+use crate::{
+    IoClass, MAX_PADDING_LENGTH, RecordSpan, RepairTraffic, SlotError, TraceId, WarmUpLinks,
+};
 
 /// The class of a request from a process of format 2.
 fn get_default_class() -> IoClass {
@@ -131,6 +133,30 @@ impl ChainPlan {
             });
         }
         Ok(())
+    }
+
+    /// Iterates over the hops that receive from another site or deliver to one, each with its request.
+    /// The padding adds at most a quarter to the traffic of this span.
+    pub fn iter_warm_ups(&self) -> impl Iterator<Item = (&Peer, WarmUpLinks)> {
+        let length = self.span.get_stop_offset() - self.span.range.start;
+        self.hops
+            .iter()
+            .enumerate()
+            .filter_map(move |(index, hop)| {
+                let senders = self.hops[self.get_senders(index)].iter();
+                let targets = self.targets.iter().filter(|_| index + 1 == self.hops.len());
+                let request = WarmUpLinks {
+                    senders: (senders.filter(|sender| sender.site != hop.site))
+                        .map(|sender| sender.peer.clone())
+                        .collect(),
+                    targets: (targets.filter(|target| target.site != hop.site))
+                        .map(|target| target.peer.clone())
+                        .collect(),
+                    padding_length: MAX_PADDING_LENGTH.min(length / 4),
+                };
+                (!request.senders.is_empty() || !request.targets.is_empty())
+                    .then_some((&hop.peer, request))
+            })
     }
 
     /// Returns the timeout for one batch from hop `index`. It grows along the chain, so that the

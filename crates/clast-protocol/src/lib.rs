@@ -22,6 +22,7 @@ macro_rules! define_method {
 mod chain;
 mod chain_admission;
 mod chain_client;
+mod chain_links;
 mod combine;
 mod directories;
 mod disk;
@@ -39,6 +40,7 @@ mod traffic;
 pub use chain::*;
 pub use chain_admission::*;
 pub use chain_client::ChainRun;
+pub use chain_links::*;
 pub use combine::*;
 pub use directories::*;
 pub use disk::*;

@@ -91,6 +91,8 @@ impl FormatVersion {
     pub const SHARED_LATENCIES: Self = Self(30);
     /// The `cluster` group lists the latest corrections, and a manifest lookup returns the key's status.
     pub const CORRECTION_NOTICES: Self = Self(31);
+    /// The hops of a recode chain exchange padding between sites.
+    pub const WARM_LINKS: Self = Self(32);
     /// Objects and uploads with a stated time range, and the search for them.
     pub const TIME_RANGES: Self = Self(32);
     /// The quotas of buckets, and the sizes of their open uploads.

@@ -11,7 +11,7 @@ use clast_protocol::{
     BeginTrace, ChainError, ChainHop, ChainPlan, ChainReport, ChainRun, ChainTarget, EndTrace,
     IoClass, RecordSpan, TraceId,
 };
-use clast_rpc::Payload;
+use clast_rpc::{FormatVersion, Payload};
 use clast_runtime::audit::{AuditError, AuditSubject, audit_range, get_batch_length};
 use clast_runtime::cluster::get_peer;
 use futures::StreamExt;
@@ -208,6 +208,7 @@ impl RepairSpan<'_> {
     ) -> Result<ChainReport, SpanFailure> {
         let (cluster, chain) = (&self.coordinator.cluster, &self.plan.chains[chain_index]);
         let to_failure = |error| self.build_failure(chain_index, error);
+        self.warm_up_links(plan);
         let opening = ChainRun::begin_transfers(
             &cluster.rpc,
             plan,
@@ -261,6 +262,23 @@ impl RepairSpan<'_> {
         let syncing = run.finish_transfers(report.end);
         (self.measure_phase("sync", syncing).await).map_err(to_failure)?;
         Ok(report)
+    }
+
+    /// Does not wait, because the chain's own requests find any fault.
+    fn warm_up_links(&self, plan: &ChainPlan) {
+        let rpc = &self.coordinator.cluster.rpc;
+        if rpc.get_active_format() < FormatVersion::WARM_LINKS {
+            return;
+        }
+        for (peer, request) in plan.iter_warm_ups() {
+            let (rpc, peer) = (rpc.clone(), peer.clone());
+            self.coordinator.tasks.spawn(async move {
+                drop(
+                    rpc.call(&peer, &request, Payload::empty(), HOP_TIMEOUT)
+                        .await,
+                );
+            });
+        }
     }
 
     async fn measure_phase<T>(&self, phase: &'static str, work: impl Future<Output = T>) -> T {

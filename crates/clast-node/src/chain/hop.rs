@@ -163,12 +163,15 @@ impl Hop {
     }
 
     /// Requests `range` from the previous hop that combines, and then from the sources, whose
-    /// fragments would otherwise wait in memory for the rest of the chain.
+    /// fragments would otherwise wait in memory for the rest of the chain. The first batch asks all at
+    /// once, because no other batch overlaps its latency.
     pub async fn fetch_inputs(&self, range: Range<u64>) -> Result<Inputs<'_>, ChainError> {
         let plan = self.plan();
         let mut senders = plan.get_senders(self.ticket.index).peekable();
         let mut responses = Vec::new();
-        if let Some(sender) = senders.next_if(|&sender| !plan.hops[sender].is_source()) {
+        if range.start > plan.span.range.start
+            && let Some(sender) = senders.next_if(|&sender| !plan.hops[sender].is_source())
+        {
             responses.push(self.call_sender(sender, range.clone()).await?);
         }
         let permit = self.ticket.batch_permits.acquire().await;

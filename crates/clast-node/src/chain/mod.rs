@@ -5,6 +5,7 @@
 
 mod admission;
 mod hop;
+mod links;
 mod tickets;
 mod trace;
 
@@ -22,6 +23,7 @@ use futures::{Stream, TryStreamExt, stream};
 
 pub use self::admission::StreamAdmission;
 use self::hop::{Hop, Inputs};
+pub use self::links::{build_padding, warm_up_links};
 pub use self::tickets::TicketLog;
 use self::tickets::refuse_request;
 pub use self::trace::TraceTable;

@@ -6,9 +6,9 @@ use clast_planner::{SiteId, VolumeEpoch, WriteEpoch};
 use clast_protocol::record::get_header_length;
 use clast_protocol::{
     ChainError, ChainHop, ChainPlan, ChainReport, ChainRun, ChainTarget, DeleteSlot, GetMetrics,
-    IoClass, ListSlots, Probe, Recode, RepairTraffic, SlotError,
+    IoClass, ListSlots, Operation, Probe, Recode, RepairTraffic, SlotError,
 };
-use clast_rpc::{Activation, FormatVersion, Router};
+use clast_rpc::{Activation, FormatVersion, Payload, Router};
 
 use crate::support::{
     PROFILE, TIMEOUT, TestNetwork, TestNode, TestVolume, alter_record, create_slot_id,
@@ -240,6 +240,33 @@ async fn a_chain_uses_its_class_and_one_long_operation_per_batch() {
         metrics.disk_queues[0][&IoClass::ClientRead].operation_count,
         2
     );
+}
+
+#[tokio::test]
+async fn each_edge_between_sites_carries_padding_once() {
+    let volume = TestVolume::new(&[262_144; 8]);
+    let (padding_length, row) = (volume.get_length() / 4, volume.matrix.row(0).to_vec());
+    // The edges are 1 -> 1 -> 2 -> 2 -> 0 by site.
+    let chain = TestChain::start(TestNetwork::new(), volume, 4..8, &[row]).await;
+    for _ in 0..2 {
+        for (peer, request) in chain.plan.iter_warm_ups() {
+            let call = (chain.network.client).call(peer, &request, Payload::empty(), TIMEOUT);
+            call.await.unwrap();
+        }
+    }
+    let expected_lengths = [
+        (0, 0),
+        (padding_length, 0),
+        (0, 0),
+        (0, 0),
+        (0, padding_length),
+    ];
+    for (node, expected) in (chain.helpers.iter().chain(&chain.newcomers)).zip(expected_lengths) {
+        let operations = node.call(GetMetrics).await.unwrap().operations;
+        let lengths = (operations.get(&Operation::Other))
+            .map(|counters| (counters.sent_bytes, counters.received_bytes));
+        assert_eq!(lengths.unwrap_or_default(), expected);
+    }
 }
 
 #[tokio::test]

@@ -246,11 +246,20 @@ impl Client {
         drop(self.get_connection(peer, lane).register_call());
     }
 
+    /// Returns true once per connection to `peer` on `lane`, to the caller that is to warm it up.
+    pub fn claim_warm_up(&self, peer: &Peer, lane: Lane) -> bool {
+        #[cfg(feature = "fault-injection")]
+        if clast_faults::is_simulated() {
+            return false;
+        }
+        let connection = self.get_connection(peer, lane);
+        !connection.has_started_warm_up.swap(true, Ordering::Relaxed)
+    }
+
     /// Has `peer` send padding on [`Lane::Read`], so that later responses fit into its congestion
     /// window. This is attempted once per connection, and a failure only costs speed.
     pub async fn warm_up_connection(&self, peer: &Peer, timeout: Duration) {
-        let connection = self.get_connection(peer, WarmUp::LANE);
-        if !connection.has_started_warm_up.swap(true, Ordering::Relaxed)
+        if self.claim_warm_up(peer, WarmUp::LANE)
             && let Err(error) = self.call(peer, &WarmUp, Payload::empty(), timeout).await
         {
             tracing::debug!(%peer, ?error, "cannot warm up a connection");
