@@ -38,6 +38,23 @@ pub(super) enum Verdict {
     Stopping,
 }
 
+impl Verdict {
+    /// Dates a failure from the first request of any kind that was not answered, at most `max_advance`
+    /// before the probes. Nodes that fail together are then due together, whenever they are probed.
+    pub(super) fn antedate_failure(
+        self,
+        outage_duration: Option<Duration>,
+        max_advance: Duration,
+    ) -> Self {
+        match (self, outage_duration) {
+            (Self::Suspect(age), Some(duration)) => {
+                Self::Suspect(duration.clamp(age, age + max_advance))
+            }
+            (verdict, _) => verdict,
+        }
+    }
+}
+
 /// The gateway that has reached a verdict.
 #[derive(Clone, Copy)]
 pub(super) struct Observer {
@@ -263,6 +280,19 @@ mod tests {
             assert_eq!(run_rounds(&mut node, &reachability), expected_commit_count);
             assert_eq!(node.is_up(), is_up, "{reachability:?}");
         }
+    }
+
+    #[test]
+    fn an_earlier_unanswered_request_dates_a_failure_within_a_limit() {
+        let ages = [None, Some(1), Some(4), Some(60)].map(|seconds| {
+            let verdict = Verdict::Suspect(Duration::from_secs(3));
+            match verdict.antedate_failure(seconds.map(Duration::from_secs), Duration::from_secs(2))
+            {
+                Verdict::Suspect(age) => age.as_secs(),
+                _ => panic!("the verdict is no longer Suspect"),
+            }
+        });
+        assert_eq!(ages, [3, 3, 4, 5]);
     }
 
     #[test]

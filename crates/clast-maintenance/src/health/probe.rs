@@ -113,7 +113,9 @@ async fn monitor_node(
         history.record_entry(&node);
         let start_time = Instant::now();
         let outcome = probe_node(&cluster, &node, &state).await;
-        let verdict = history.record_outcome(outcome, start_time.elapsed());
+        let outage_duration = state.peer_health.get_outage_duration(id);
+        let verdict = (history.record_outcome(outcome, start_time.elapsed()))
+            .map(|verdict| verdict.antedate_failure(outage_duration, PROBE_INTERVAL));
         if let Some(current) = cluster.get_view().topology().get_node(id)
             && has_only_gained_votes(&node, current)
         {

@@ -152,6 +152,11 @@ impl PeerHealth {
         (self.0.table.read()).get_suspect_duration(node, Instant::now())
     }
 
+    /// Returns for how long `node` has answered no request, if it has an outage.
+    pub fn get_outage_duration(&self, node: NodeId) -> Option<Duration> {
+        (self.0.table.read()).get_outage_duration(node, Instant::now())
+    }
+
     /// Returns the load of the disk on which `node` has `file`.
     pub fn get_load(&self, node: NodeId, file: Generation) -> DiskLoad {
         self.0.table.read().get_load(node, file, Instant::now())

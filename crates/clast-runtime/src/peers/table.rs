@@ -172,6 +172,11 @@ impl HealthTable {
         Some(now - self.nodes.get(&node)?.outage?.suspicion_time?)
     }
 
+    /// Returns the age of the first request that `node` has not answered in its outage, if it has one.
+    pub fn get_outage_duration(&self, node: NodeId, now: Instant) -> Option<Duration> {
+        Some(now - self.nodes.get(&node)?.outage?.start_time)
+    }
+
     /// Returns whether a request that awaits `node` should cause a probe.
     pub fn needs_probe(&self, node: NodeId, now: Instant) -> bool {
         self.nodes.get(&node).is_none_or(|record| {
