@@ -114,6 +114,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Deciding whether a node may stop](stop-check.md)
 - [Placement and repair on the grid](grid-repair.md)
 - [Nodes admit repair streams](repair-admission.md)
+- [Where a transfer's time goes](repair-latency.md)
 - [One health table, and writes around slow holders](health-table.md)
 - [One rule for hedges](hedge-rule.md)
 
