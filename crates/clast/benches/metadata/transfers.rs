@@ -25,6 +25,8 @@ use crate::replacement::write_until_cancelled;
 use crate::volumes::{VolumeShape, load_volumes};
 use crate::{Options, PROFILE};
 
+/// Each takes six file descriptors per node in this process.
+const GATEWAY_COUNT: usize = 3;
 const EVENT_NODE_COUNT: usize = 20;
 /// Longer than the first scans of a gateway, and than the time for which it defers rebalancing.
 const IDLE_DURATION: Duration = Duration::from_secs(20);
@@ -134,7 +136,7 @@ pub async fn measure_transfers(options: &Options) -> anyhow::Result<()> {
     };
     load_volumes(&cluster, options.volumes, shape).await?;
     println!("{} volumes, {} nodes", options.volumes, cluster.nodes.len());
-    let starts = (0..PROFILE.group_count()).map(|index| start_gateway(&cluster, index));
+    let starts = (0..GATEWAY_COUNT).map(|index| start_gateway(&cluster, index));
     let observer = Observer {
         cluster: &cluster,
         gateways: &try_join_all(starts).await?,
