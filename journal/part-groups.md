@@ -33,6 +33,21 @@ The holders do not read a group's stripe again if the completing gateway wrote i
 
 The files above 84 MB, which have three fifths of the bytes, are still written twice. [upload-cpu.md](upload-cpu.md) has the CPU time, also of files of 1 GB.
 
+boto3's `upload_file` wrote a miniSEED file of 370 MB to a small cluster with stripes of 32 MiB as 372 MB, in stripes of depth 8 and 12 and a tail. The indices of its parts were inline.
+
+## Catching up
+
+The mission asks for three times the usual ingest, which is 140 MB/s on 60 disks. These are single runs of `main --tenth --ingest-factor 3.01` at 500 reads/s, so two nodes also fail and are repaired.
+Disks and links were emulated, and the clocks slowed 8 times on a busy 32-core machine. The build had groups, but not yet the unbuffered TLS transport or the common admission queue.
+
+| | PutObject |
+|---|---|
+| Result | Passed |
+| Ingest, MB/s | 139 |
+| Reads: p99, and p99 of the worst second, ms | 109, 157 |
+| Uploads: median, p99, s | 0.95, 2.3 |
+| Mean disk utilization; the appends' share of it | 34%; 20% |
+
 ## What remains
 
 - A proxy that spreads the parts of one upload over gateways leaves no consecutive ones. They still share a staged stripe, but the completion reads them. That case was not measured.
