@@ -82,15 +82,42 @@ impl Manifest {
     }
 }
 
-/// The file checksums that the copies of each key state.
+/// What the slot files show of the keys.
 #[derive(Default)]
-pub(super) struct ManifestCopies(BTreeMap<String, BTreeSet<u64>>);
+pub(super) struct ManifestCopies {
+    /// The file checksums that the copies of each key state.
+    checksums: BTreeMap<String, BTreeSet<u64>>,
+    latest_manifests: BTreeMap<String, Manifest>,
+    /// The volume and offset of each aligned block that a finalized volume lacks in a marked range.
+    holes: BTreeSet<(u64, u64)>,
+}
 
 impl ManifestCopies {
     /// Adds the copies in `chunk`.
     pub fn add_chunk(&mut self, chunk: &[u8]) -> anyhow::Result<()> {
-        for Manifest { key, crc64, .. } in Manifest::decode_copies(chunk)? {
-            self.0.entry(key).or_default().insert(crc64);
+        for manifest in Manifest::decode_copies(chunk)? {
+            let key = manifest.key.clone();
+            (self.checksums.entry(key.clone()).or_default()).insert(manifest.crc64);
+            if (self.latest_manifests.get(&key)).is_none_or(|known| manifest.supersedes(known)) {
+                self.latest_manifests.insert(key, manifest);
+            }
+        }
+        Ok(())
+    }
+
+    /// Records a block at which no chunk of a key may start.
+    pub fn add_hole(&mut self, volume: u64, offset: u64) {
+        self.holes.insert((volume, offset));
+    }
+
+    /// Checks that the latest manifest of `key` has no chunk in a hole.
+    fn check_holes(&self, key: &str) -> anyhow::Result<()> {
+        let manifest = self.latest_manifests.get(key).into_iter();
+        for address in manifest.flat_map(Manifest::iter_addresses) {
+            ensure!(
+                !self.holes.contains(&(address.volume, address.offset)),
+                "{key} refers to {address:?}, which is marked as unreferenced and zeroed"
+            );
         }
         Ok(())
     }
@@ -98,7 +125,8 @@ impl ManifestCopies {
     /// Checks that each of `files` has a copy, and none of a writer that lost the race for its key.
     pub fn check_files(&self, files: &[TestFile], history: &History) -> anyhow::Result<()> {
         for TestFile { key, .. } in files {
-            let actual = (self.0.get(key))
+            self.check_holes(key)?;
+            let actual = (self.checksums.get(key))
                 .with_context(|| format!("no volume has a copy of the manifest of {key}"))?;
             let expected = history.lock_checker().keys[key].compute_candidate_checksums();
             ensure!(

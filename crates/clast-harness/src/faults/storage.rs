@@ -221,7 +221,13 @@ impl Volume {
             let is_zeroed = |record: &[u8]| record.starts_with(&[0; RECORD_ALIGNMENT]);
             let slot_count = records.iter().filter(|record| is_zeroed(record)).count();
             if self.epoch >= FIRST_RECOVERED_EPOCH && slot_count > profile.tolerance() {
-                missed_release.get_or_insert(MissedRelease { offset, slot_count });
+                // A returning holder may complete such a range, so a finalized volume only marks it.
+                let mut marks = self.unreferenced.iter();
+                if self.is_finalized && marks.any(|range| range.contains(&(offset as u64))) {
+                    copies.add_hole(self.id, offset as u64);
+                } else {
+                    missed_release.get_or_insert(MissedRelease { offset, slot_count });
+                }
                 offset += RECORD_ALIGNMENT;
                 continue;
             }

@@ -57,3 +57,23 @@ fn path_of_a_slot_is_not_that_of_an_outdated_file_on_another_disk() {
         assert_eq!(create_volume().get_slot_path(root.path(), 0), expected);
     }
 }
+
+#[test]
+fn zeroed_record_needs_no_release_only_if_a_finalized_volume_has_marked_it() {
+    let root = tempfile::tempdir().unwrap();
+    let mut volume = create_volume();
+    volume.epoch = FIRST_RECOVERED_EPOCH;
+    for index in 0..volume.slots.len() {
+        write_file(root.path(), index, 0, 1, &[0; 512]);
+    }
+    for (is_finalized, mark, is_valid) in [
+        (true, 0..512, true),
+        (false, 0..512, false),
+        (true, 512..1024, false),
+    ] {
+        (volume.is_finalized, volume.unreferenced) = (is_finalized, vec![mark]);
+        let result = volume.check_slot_files(root.path(), PROFILE, &mut ManifestCopies::default());
+        let is_missed_release = result.map_err(|error| error.is::<MissedRelease>()).err();
+        assert_eq!(is_missed_release, (!is_valid).then_some(true));
+    }
+}
