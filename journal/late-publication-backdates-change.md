@@ -37,8 +37,20 @@ The same test of channels and times now applies to `asof`, which any pending min
 The expected-to-fail test demanded the old answer from a reader during the interval, so it cannot pass. Its replacement in `tests/waveform/test_pending_changes.py` demands that such a reader gets no answer, for an upload, an
 exclusion and an inclusion, and that queries of other stations, times and qualities get theirs. That file also tests the two faults of the undone attempt.
 
-A change also has its time before its shard has the reservation, and the Raft client resent that command for up to 8 s, for example through an election. A gateway now stops resending after 1 s,
-waits until the shard answers a read, and sends the command once more with the present time. Either command may win, because they differ in nothing else. It is only once, so that a slow shard cannot starve a write.
+## The last three gaps
 
-**What remains:** a reader can miss a change during the one metadata write that reserves it, or if its query overlaps the publication of a change that its gateway has not seen yet. A gateway with a slow clock
-still backdates its changes as far as the last final time.
+A reader could still miss a change during the write that reserves it, if its search preceded a publication and its listing followed it, or if the writer's clock was slow. Resending a late reservation with a new time only shortened the first.
+
+| Option for the first | Outcome |
+|---|---|
+| The leader stamps the reservation | The time is under the manifest's MAC, which a leader cannot compute |
+| The leader refuses a time before its latest search, and the writer retries with a margin | Under steady queries every upload retries, and one fast leader postdates or stops the ingest of its shard |
+| Date the reservation in a second command | A backup with an undated reservation is dated again, which is the fault above |
+| Commit an *announcement*, and read the clock afterwards | Chosen. It decides nothing, so a query may cancel it, and one in a backup only expires. It costs an upload of miniSEED one commit |
+
+Only the last was built. For the second gap, the first page of every search now has its shard's pending changes, from the same snapshot. The client passes them to all queries in progress, which spares the three kinds of search any plumbing.
+That also removed the listing beside each query, and the 2 ms for which leaders waited for it.
+
+For the third, the gateway reads the shard leader's clock beside the announcement, and takes the later time. A lead of over 1 s counts only as far as every leader shares it, so one fast node postdates nothing.
+
+**What remains:** a gateway and a leader that are both slow still backdate a change, as far as the last final time. A change of a bucket's mark is not announced.

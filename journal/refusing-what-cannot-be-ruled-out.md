@@ -32,3 +32,18 @@ The cost: a gateway that starts while 38 holders of any volume are down refuses 
 
 The old expected failure rolled back the disks of all nine nodes, and left none absent. That state is byte for byte a cluster without a withdrawal in which every node answers, so no rule that ends with enough answers
 can refuse it. `test_files_stay_closed_while_only_absent_nodes_may_have_a_withdrawal` rolls back enough nodes to decode the file, and leaves the others absent.
+
+## Nodes that no table names
+
+Without a survivor, the rule above counted only the nodes that answered or left a trace. If a volume was wholly on the others, the recovery reported no loss, and its keys got 404.
+
+| Option | Result |
+|---|---|
+| The operator states the number of nodes | Rejected. Every recovery of `cluster` would need a new option, and a wrong number goes unnoticed |
+| Every node stores every name | Rejected by calculation. At 3,000 nodes, each starting gateway would send over 1 GB |
+| Every node stores the count, among its restrictions | Chosen. It is one ticket for each change of the membership, and all gateways sign the same bytes |
+
+The count is a pair, names that ever joined and those that left, so that a later value is greater. Retired nodes hold nothing, and must not count: weekly deaths would otherwise close every recovery within a year.
+The same condition now also needs `--accept-data-loss`, because an unknown volume hides keys as well as withdrawals.
+
+What remains is nodes that joined while every answering node was down. Those nodes are byte for byte the same as without the joins.

@@ -214,3 +214,41 @@ def test_files_stay_closed_while_only_absent_nodes_may_have_a_withdrawal(
         assert not recover_cluster(cluster, nodes)["may_lack_withdrawals"]
         cluster.run_dev_command("start", "gateway-0")
         assert send_request(cluster, "GET", "archive/key").status == 403
+
+
+def test_groups_stay_closed_while_nodes_of_no_table_may_hold_a_volume(start_small_cluster):
+    with start_small_cluster(*CLUSTER_OPTIONS, node_count=18) as cluster:
+        cluster.wait_for_latest_format()
+        client, data_directory = cluster.create_client(), cluster.directory / "data"
+        client.create_bucket(Bucket="archive")
+        client.put_object(Bucket="archive", Key="key", Body=b"data")
+        volumes = [volume for volume in cluster.get_report("volume", "list") if volume["committed_length"]]
+        holders = {slot["node"] for volume in volumes for slot in volume["slots"]}
+        nodes = [f"node-{index}" for index in range(18)]
+        other_nodes = [name for name in nodes if name not in holders]
+        paths = [data_directory / name / "restrictions" for name in nodes]
+        wait_until(
+            lambda: all(path.exists() and b"NodeCount" in path.read_bytes() for path in paths),
+            "every node has the node count",
+        )
+        delete_replicas(cluster, nodes, "*")
+        # The files of the empty successor volume would be a trace of the absent nodes.
+        for name in other_nodes:
+            for path in (data_directory / name / "volumes").glob("*.slot"):
+                path.unlink()
+
+        start_nodes_for_recovery(cluster, other_nodes)
+        for accepted, missing in itertools.permutations(
+            ["--accept-data-loss", "--accept-lost-withdrawals"]
+        ):
+            result = cluster.run_command("cluster", "recover", "--apply", accepted, "--json")
+            report = json.loads(result.stdout)
+            assert not report["is_complete"]
+            assert not any(report["losses"].values())
+            assert (report["unreachable_nodes"], report["absent_node_count"]) == ([], len(holders))
+            assert result.returncode != 0
+            assert f"add {missing}" in result.stderr
+
+        assert not recover_cluster(cluster, nodes)["may_lack_volumes"]
+        cluster.run_dev_command("start", "gateway-0")
+        assert send_request(cluster, "GET", "archive/key").status == 200

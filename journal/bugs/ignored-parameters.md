@@ -20,5 +20,6 @@ per operation, because clients repeat the headers of an upload on its parts and 
 - **Half-closed connections** got no response, because hyper takes the end of the input for a disconnection. With `half_close`, a client that has left is noticed only at the first write of
   its response. A rate-limited upload writes a space every second, so its accounting is unchanged.
 - **An invalid or multiple `Range`** got 400 from s3s. It now takes the path that removes headers after the signature check.
-- **`includerestricted`** keeps its default of `true`. The specification itself was not available; ORFEUS documents `false`. An anonymous answer is the same with either value, and `false` would silently
-  shorten the answers of authenticated programs that follow the manual.
+- **`includerestricted`** keeps its default of `true`. The text of the specification was not available, and its repository has only the JSON schema. ORFEUS, RESIF and the EIDA federator, which cites the specification,
+  all have `false`, so that is very probably its value. An anonymous answer is the same with either, so `query` and `extent` conform. On the authenticated paths, `false` would silently empty the answers for a private archive,
+  which the manual of 0.3.0 promised.

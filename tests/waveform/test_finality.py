@@ -70,7 +70,10 @@ def test_gateway_with_a_slow_clock_changes_no_past_answer(start_small_cluster, t
         old, new, late = (archive.pack_records(0, generate_samples(100, i))[0] for i in range(3))
         # Uploads and commands go to the first gateway, and queries to the second.
         restart_with_clock_offset(cluster, "gateway-0", -600, tmp_path)
+        empty_time = UTCDateTime()
         archive.store_file("old", [old])
+        past_time = UTCDateTime()
+        assert archive.fetch_records() == old
         cluster.create_client(1).put_object(Bucket=archive.bucket, Key="new", Body=new)
 
         def send_command(resource: str, **fields) -> None:
@@ -81,7 +84,7 @@ def test_gateway_with_a_slow_clock_changes_no_past_answer(start_small_cluster, t
             assert response.status == 200, response.data
 
         send_command("supersession", old_key="old", new_key="new")
-        past_time = UTCDateTime() - 300
+        assert archive.fetch_records(asof=empty_time) == b""
         assert archive.fetch_records(asof=past_time) == old
 
         cited_time = UTCDateTime()

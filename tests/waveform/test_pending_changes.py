@@ -96,6 +96,59 @@ def test_change_that_is_published_late_changes_no_answer_before_that(archive, ch
     assert archive.fetch_records(**selection, asof=earlier_time) == old_answer
 
 
+@pytest.mark.parametrize("change", ["upload", "exclusion"])
+@pytest.mark.parametrize("service", ["dataselect", "availability"])
+def test_change_whose_reservation_is_late_counts_only_after_the_queries_that_missed_it(
+    archive, change, service
+):
+    cluster, record = archive.cluster, pack_record(archive)
+    other_record = pack_record(archive, codes="OTHER..HHZ")
+    archive.store_file("other", [other_record])
+    if change == "exclusion":
+        archive.store_file("key", [record])
+    send_query = archive.query_records if service == "dataselect" else archive.query_availability
+    old_status, new_status = (204, 200) if change == "upload" else (200, 204)
+    restart_with_fault(archive, "pause_announced_change", [0])
+    with ThreadPoolExecutor(1) as executor:
+        if change == "upload":
+            request = executor.submit(archive.store_file, "key", [record])
+        else:
+            request = executor.submit(archive.get_report, "waveform", "exclude", "s3://archive/key")
+        wait_until(lambda: count_events(cluster, "pause_announced_change"), "the change has a time")
+        cited_time = UTCDateTime()
+        assert archive.fetch_records(sta="OTHER") == other_record
+        assert send_query(sta="STA").status_code == old_status
+        cluster.set_gateway_faults([])
+        request.result()
+    assert send_query(sta="STA", asof=cited_time).status_code == old_status
+    assert send_query(sta="STA", asof=UTCDateTime()).status_code == new_status
+
+
+def test_queries_during_ingest_have_every_file_that_asof_shows_for_their_times(archive):
+    records = [pack_record(archive, 200 * index) for index in range(40)]
+
+    def store_files() -> None:
+        for index, record in enumerate(records):
+            archive.store_file(f"key-{index}", [record])
+
+    def collect_answers() -> list[tuple[UTCDateTime, bytes]]:
+        answers = []
+        while not ingest.done():
+            answers.append((UTCDateTime(), archive.fetch_records()))
+        return answers
+
+    with ThreadPoolExecutor(5) as executor:
+        ingest = executor.submit(store_files)
+        readers = [executor.submit(collect_answers) for _ in range(4)]
+        answers = [answer for reader in readers for answer in reader.result()]
+        ingest.result()
+    # The latest query with each answer is the most likely to have missed a file.
+    latest_times = {answer: time for time, answer in sorted(answers)}
+    assert len(latest_times) > 1
+    for answer, time in latest_times.items():
+        assert answer.startswith(fetch_final_records(archive, asof=time))
+
+
 def test_query_waits_for_the_publication(archive):
     record = pack_record(archive)
     restart_with_fault(archive, "fail_publication", [0])

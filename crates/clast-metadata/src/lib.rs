@@ -22,6 +22,7 @@ mod watcher;
 
 use std::sync::Arc;
 
+pub use catalog::announcements::AnnouncementId;
 pub use catalog::availability::query::{AvailabilityRequest, ChannelRows};
 pub use catalog::availability::update::RowSpans;
 pub use catalog::backfill::{BackfillCursor, BackfillPage, BackfillProgress, BackfillState};
@@ -57,7 +58,7 @@ pub use cluster::conflicts::KeyConflict;
 pub use cluster::correction_notices::{CorrectionNotices, NameHash};
 pub use cluster::findings::{Finding, FindingKind, NodeFindings};
 pub use cluster::losses::AcknowledgedLoss;
-pub use cluster::restrictions::{Restriction, RestrictionPage};
+pub use cluster::restrictions::{NodeCount, Restriction, RestrictionPage};
 pub use cluster::scrub::{PartialPass, ScrubProgress, ScrubRequest, ScrubScope};
 pub use cluster::security::{SecurityState, UpdateSecurity};
 pub use cluster::settings::ClusterSettings;

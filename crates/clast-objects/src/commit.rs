@@ -19,7 +19,7 @@ use clast_stripes::write::{Content, StoredIndex};
 use crate::convergence::StripeCopies;
 use crate::indexer::Indexer;
 use crate::proposal::{
-    MAX_ATTEMPT_COUNT, Proposal, compute_retry_time, describe_exhausted_attempts, reserve_promptly,
+    MAX_ATTEMPT_COUNT, Proposal, compute_retry_time, describe_exhausted_attempts,
     wait_until_effective,
 };
 use crate::redundancy::Evidence;
@@ -167,9 +167,19 @@ impl Objects {
         let recovery_epoch = &self.recovery_epochs[shard as usize];
         for attempt_index in 0..MAX_ATTEMPT_COUNT {
             proposal.manifest.recovery_epoch = recovery_epoch.load(Ordering::Relaxed);
+            let mut announcement = None;
+            if proposal.manifest.is_searchable(&proposal.secondary_rows) {
+                let time;
+                (announcement, time) =
+                    (metadata.announce_change(&proposal.manifest, Some(&proposal.secondary_rows))).await?;
+                proposal.manifest.created_at = proposal.manifest.created_at.max(time);
+                #[cfg(feature = "fault-injection")]
+                crate::faults::wait_while_set("pause_announced_change").await;
+            }
             let insert = self.build_insert(proposal);
             let (owned_chunks, write_id) = (insert.owned_chunks.clone(), insert.manifest.write_id);
-            let result = self.send_reservation(insert, completed).await;
+            let result =
+                (metadata.reserve_announced_key(insert, completed.cloned(), announcement)).await;
             // Each of these answers is final, so no duplicate of the command can succeed either.
             let is_refused = match &result {
                 Ok(Reservation::Decided(state)) => state.manifest.write_id != write_id,
@@ -195,25 +205,6 @@ impl Objects {
             proposal.owned_chunks.extend(relocation.await?);
         }
         Err(describe_exhausted_attempts())
-    }
-
-    /// Proposes `insert`. If it is searchable and the answer is late, it does so again with the present time.
-    async fn send_reservation(
-        &self,
-        mut insert: ManifestInsert,
-        completed: Option<&CompletedParts>,
-    ) -> Result<Reservation, MetadataError> {
-        let (metadata, name) = (&self.cluster.metadata, insert.manifest.get_name());
-        if insert.manifest.is_searchable(&insert.secondary_rows) {
-            let reservation = metadata.reserve_key(insert.clone(), completed.cloned());
-            if let Some(answer) = reserve_promptly(metadata, &name, reservation).await? {
-                return Ok(answer);
-            }
-            // Both commands have the same write ID and chunks, and any refusal of this one holds for both.
-            insert.manifest.created_at = insert.manifest.created_at.max(Timestamp::now());
-            mac::sign_manifest(&self.cluster.keys.manifest_mac, &mut insert.manifest);
-        }
-        metadata.reserve_key(insert, completed.cloned()).await
     }
 
     /// Answers `proposal`, whose key an earlier write has won. Until then the proposal keeps its

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use clast_common::retry::sleep_with_jitter;
 use clast_metadata::{
-    ClusterWatcher, Correction, CorrectionAction, Exclusion, FileName, KeyState, MAX_PAGE_LENGTH,
-    Manifest, ManifestInsert, MetadataClient, MetadataError, Rejection,
+    AnnouncementId, ClusterWatcher, Correction, CorrectionAction, Exclusion, FileName, KeyState,
+    MAX_PAGE_LENGTH, Manifest, ManifestInsert, MetadataClient, MetadataError, Rejection,
 };
 use clast_planner::Timestamp;
 use clast_rpc::encoding::encode;
@@ -18,8 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::proposal::{
-    MAX_ATTEMPT_COUNT, compute_retry_time, describe_exhausted_attempts, reserve_promptly,
-    wait_until_effective,
+    MAX_ATTEMPT_COUNT, compute_retry_time, describe_exhausted_attempts, wait_until_effective,
 };
 use crate::{ObjectError, Objects};
 
@@ -161,29 +160,25 @@ impl Objects {
         mut time: Timestamp,
     ) -> Result<(KeyState, bool), CorrectionError> {
         let (metadata, name) = (&self.cluster.metadata, state.manifest.get_name());
-        // An attempt whose answer was late, and which may still take effect.
-        let mut late_exclusion = None;
         for attempt_index in 0..MAX_ATTEMPT_COUNT {
+            let mut announcement = None;
+            if action.get_exclusion().is_some() {
+                let result = metadata.announce_change(&state.manifest, None).await;
+                let (id, min_time) = result.map_err(ObjectError::from)?;
+                (announcement, time) = (id, time.max(min_time));
+                #[cfg(feature = "fault-injection")]
+                crate::faults::wait_while_set("pause_announced_change").await;
+            }
             let exclusion = self.build_exclusion(&state, action, access_key, time)?;
-            let reservation = self.reserve_exclusion(state.clone(), &exclusion);
-            let result = match (&late_exclusion, action.get_exclusion()) {
-                (None, Some(_)) => reserve_promptly(metadata, &name, reservation).await,
-                _ => reservation.await.map(Some),
-            };
-            let state = match result {
+            let reservation = self.reserve_exclusion(state.clone(), &exclusion, announcement);
+            let state = match reservation.await {
                 Err(MetadataError::Rejected(Rejection::FinalTime(final_time))) => {
                     time = compute_retry_time(final_time, attempt_index);
                     continue;
                 }
-                Err(error) => return Err(ObjectError::from(error).into()),
-                Ok(None) => {
-                    (late_exclusion, time) = (Some(exclusion), time.max(Timestamp::now()));
-                    continue;
-                }
-                Ok(Some(state)) => self.authenticate_state(&name, state)?,
+                result => self.authenticate_state(&name, result.map_err(ObjectError::from)?)?,
             };
-            let is_reserved =
-                state.exclusion == exclusion || late_exclusion.as_ref() == Some(&state.exclusion);
+            let is_reserved = state.exclusion == exclusion;
             if is_reserved {
                 log_correction(&name, action, access_key);
                 let latest = state.exclusion.history.last();
@@ -200,6 +195,7 @@ impl Objects {
         &self,
         state: KeyState,
         exclusion: &Exclusion,
+        announcement: Option<AnnouncementId>,
     ) -> Result<KeyState, MetadataError> {
         let expected = state.get_version();
         let insert = ManifestInsert {
@@ -208,7 +204,7 @@ impl Objects {
             secondary_rows: Vec::new(),
         };
         (self.cluster.metadata)
-            .reserve_change(expected, insert, exclusion.clone())
+            .reserve_announced_change(expected, insert, exclusion.clone(), announcement)
             .await
     }
 
@@ -356,8 +352,10 @@ impl Objects {
         if state.get_version() == version && !state.copy_chunks.is_empty() {
             exclusion.set_revision(state.compute_next_revision(exclusion.revision));
             let name = state.manifest.get_name();
-            let reserved =
-                self.authenticate_state(&name, self.reserve_exclusion(state, &exclusion).await?)?;
+            let reserved = self.authenticate_state(
+                &name,
+                self.reserve_exclusion(state, &exclusion, None).await?,
+            )?;
             state = self.publish_version(reserved).await?;
         }
         Ok(state.get_version() != version

@@ -61,7 +61,7 @@ use std::time::Duration;
 
 use clast_common::retry::retry_while;
 use clast_metadata::{
-    MetadataClient, MetadataError, OPEN_SHARD_EPOCH, SuspendedAccess, UpdateSecurity,
+    MetadataClient, MetadataError, NodeCount, OPEN_SHARD_EPOCH, SuspendedAccess, UpdateSecurity,
     encode_recovery_start,
 };
 use clast_planner::Membership;
@@ -361,15 +361,19 @@ impl Recovery {
         withdrawals::propagate_withdrawals(metadata, &epochs).await?;
         let view = retry_request(|| cluster.refresh_view()).await?;
         report.waveform_marks = list_undecided_marks(&view);
-        // Either `cluster` or the shard of a key keeps it closed.
-        report.may_lack_withdrawals = cluster_epoch.is_some()
+        let member_count = restrictions.node_count.map_or(0, NodeCount::count_members);
+        report.absent_node_count = (self.list_unreachable_nodes(&cluster).len())
+            .max(member_count.saturating_sub(self.survey.list_nodes().len()));
+        // An open `cluster` group has every volume and withdrawal, and an open shard every key of its own.
+        report.may_lack_volumes = cluster_epoch.is_some()
             && epochs.len() > 1
-            && withdrawals::may_lack_withdrawals(
+            && withdrawals::may_lack_volumes(
                 cluster.profile,
-                self.list_unreachable_nodes(&cluster).len() + restrictions.failed_listing_count,
+                report.absent_node_count + restrictions.failed_listing_count,
                 report.unknown_holder_count,
             );
-        if (!report.losses.is_empty() && !options.accept_data_loss)
+        report.may_lack_withdrawals = report.may_lack_volumes;
+        if ((report.may_lack_volumes || !report.losses.is_empty()) && !options.accept_data_loss)
             || (report.may_lack_withdrawals && !options.accept_lost_withdrawals)
         {
             return Ok(None);

@@ -40,7 +40,7 @@ impl GroupPlan {
 /// What a recovery did and found.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct RecoveryReport {
-    /// False if the groups stay closed because of `losses` or `may_lack_withdrawals`.
+    /// False if the groups stay closed because of `losses`, `may_lack_volumes` or `may_lack_withdrawals`.
     pub is_complete: bool,
     /// The groups that were restored, by this run or an unfinished one.
     pub recovered_groups: Vec<String>,
@@ -48,6 +48,10 @@ pub struct RecoveryReport {
     pub lost_history: Option<String>,
     /// Registered nodes that did not answer.
     pub unreachable_nodes: Vec<String>,
+    /// The number of nodes that did not answer, including those that only the lost node table had.
+    pub absent_node_count: usize,
+    /// Whether those nodes may be the only ones that have some volume, whose keys are then absent.
+    pub may_lack_volumes: bool,
     /// The highest number of slots of one volume that have no listed file and no known holder.
     pub unknown_holder_count: usize,
     /// Whether the absent nodes may be the only ones that have a withdrawal of a restored file.

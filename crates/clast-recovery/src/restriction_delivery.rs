@@ -1,4 +1,4 @@
-//! Copies removals of nodes, revocations of administrator keys, and withdrawals to every node.
+//! Copies removals of nodes, revocations of administrator keys, withdrawals and the node count to every node.
 //!
 //! Each is a signed ticket, so a recovery needs only one honest node that has it.
 
@@ -9,8 +9,8 @@ use std::time::Duration;
 use clast_metadata::{ClusterView, MetadataError};
 use clast_planner::{Node, NodeId};
 use clast_protocol::{AddRestrictions, MAX_RESTRICTION_COUNT, RestrictionTicket};
-use clast_rpc::Payload;
 use clast_rpc::encoding::encode;
+use clast_rpc::{FormatVersion, Payload};
 use clast_runtime::cluster::{ClusterHandle, get_peer};
 use clast_runtime::worker::Worker;
 use futures::{StreamExt, stream};
@@ -48,6 +48,7 @@ struct Progress {
 /// Changes with every new restriction.
 #[derive(PartialEq)]
 struct Fingerprint {
+    format: FormatVersion,
     withdrawal_number: u64,
     revoked_key_count: usize,
     nodes: Vec<NodeId>,
@@ -93,6 +94,7 @@ impl RestrictionSender {
             .access_keys()
             .filter(|key| key.is_permanently_revoked());
         let fingerprint = Some(Fingerprint {
+            format: self.cluster.rpc.get_active_format(),
             withdrawal_number: view.get_withdrawal_number(),
             revoked_key_count: revoked_keys.count(),
             nodes: view.topology().nodes().map(|node| node.id).collect(),

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clast_metadata::{
-    AccessKey, FileName, Manifest, MetadataError, OPEN_SHARD_EPOCH, Restriction, Withdrawal,
+    AccessKey, FileName, Manifest, MetadataError, NodeCount, OPEN_SHARD_EPOCH, Restriction,
+    Withdrawal,
 };
 use clast_planner::epochs::COUNTER_VALUES_PER_EPOCH;
 use clast_protocol::{ListRestrictions, MAX_RESTRICTION_COUNT, RestrictionTicket};
@@ -31,6 +32,8 @@ pub(crate) struct Restrictions {
     removed_nodes: Vec<String>,
     revoked_keys: Vec<AccessKey>,
     withdrawals: BTreeMap<FileName, Withdrawal>,
+    /// The latest size of the lost node table.
+    pub node_count: Option<NodeCount>,
     /// The number of nodes whose listing failed.
     pub failed_listing_count: usize,
 }
@@ -74,6 +77,9 @@ impl Restrictions {
                 if known.is_none_or(|known| known.revision < withdrawal.revision) {
                     self.withdrawals.insert(withdrawal.name.clone(), withdrawal);
                 }
+            }
+            Some(Restriction::NodeCount(count)) => {
+                self.node_count = self.node_count.max(Some(count))
             }
             None => return false,
         }

@@ -55,12 +55,12 @@ impl Rebuild<'_> {
     }
 }
 
-/// Returns whether a withdrawal may be only on nodes that a recovery has not reached.
+/// Returns whether a volume, and so a key or a withdrawal, may be only on nodes that a recovery has not reached.
 ///
-/// Every holder of its manifest copy was running (I8) and has stored it, so those nodes must be all holders
-/// of a volume, except for as many as may have lost it. `absent_count` is the number of registered ones. If
-/// they and the tolerance do not explain `unknown_holder_count`, the node table gives no bound.
-pub(crate) fn may_lack_withdrawals(
+/// Every holder of a manifest copy was running (I8) and has stored it, so those nodes must be all holders
+/// of a volume, except for as many as may have lost it. `absent_count` is the number of known ones. If
+/// they and the tolerance do not explain `unknown_holder_count`, nothing bounds their number.
+pub(crate) fn may_lack_volumes(
     profile: Profile,
     absent_count: usize,
     unknown_holder_count: usize,
@@ -104,7 +104,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn withdrawal_is_ruled_out_only_if_the_absent_nodes_cannot_hold_a_volume() {
+    fn volume_is_ruled_out_only_if_the_absent_nodes_cannot_hold_one() {
         for (absent_count, unknown_holder_count, expected) in [
             (37, 37, false),
             (38, 0, true),
@@ -112,7 +112,7 @@ mod tests {
             (0, 11, true),
             (20, 21, true),
         ] {
-            let result = may_lack_withdrawals(Profile::DEFAULT, absent_count, unknown_holder_count);
+            let result = may_lack_volumes(Profile::DEFAULT, absent_count, unknown_holder_count);
             assert_eq!(result, expected, "{absent_count}, {unknown_holder_count}");
         }
     }

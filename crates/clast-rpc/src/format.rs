@@ -99,13 +99,17 @@ impl FormatVersion {
     pub const QUOTAS: Self = Self(32);
     /// Several parts of an upload can own one stripe together.
     pub const PART_GROUPS: Self = Self(33);
+    /// Gateways store the number of nodes on every node.
+    pub const NODE_COUNTS: Self = Self(34);
+    /// A change is announced before it gets its time, and searches return the pending changes.
+    pub const ANNOUNCEMENTS: Self = Self(34);
 
     /// The oldest version in which a cluster runs. A peer that does not support it is refused, so a
     /// gateway activates it without asking. Earlier versions remain only in stored data and logs.
     pub const OLDEST_RUNNING: Self = Self::V18;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::PART_GROUPS;
+    pub const LATEST: Self = Self::ANNOUNCEMENTS;
 }
 
 impl fmt::Display for FormatVersion {

@@ -3,17 +3,22 @@
 //! An upload or correction counts from the time that it had at its reservation, but is invisible until it is
 //! published. That time never changes, so neither a clock nor a restored backup can alter a past answer. Instead,
 //! a query that the change concerns waits for the publication, and is refused if that takes too long.
+//!
+//! A change is announced before it has a time, and a shard returns those changes with the first page of each search.
+//! So a query that meets none has seen every change whose time precedes it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use clast_metadata::{DatedChange, MetadataError};
+use clast_metadata::{DatedChange, FileName, MetadataError};
 use clast_objects::ObjectError;
 use clast_planner::Timestamp;
 use clast_rpc::FormatVersion;
-use futures::future::try_join;
+use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::Mutex;
+use tokio::sync::broadcast::Receiver;
+use tokio::sync::broadcast::error::TryRecvError;
 use tokio::time::{Instant, sleep};
 
 use crate::{Search, WaveformError, Waveforms};
@@ -24,6 +29,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_CHANGE_AGE: Duration = Duration::from_secs(10);
 /// The wait for an older change, which may only come from a slow clock.
 const MIN_WAIT: Duration = Duration::from_secs(1);
+/// A query then cancels an announcement, whose gateway has probably failed.
+const MAX_ANNOUNCEMENT_WAIT: Duration = Duration::from_secs(2);
 
 type Listing = Result<Arc<[DatedChange]>, MetadataError>;
 
@@ -32,14 +39,12 @@ type Listing = Result<Arc<[DatedChange]>, MetadataError>;
 pub(crate) struct PendingChanges {
     /// The start and result of that listing. It is locked while the next one runs.
     latest: Mutex<Option<(Instant, Listing)>>,
-    /// The latest successful result.
-    known: parking_lot::Mutex<Arc<[DatedChange]>>,
 }
 
 impl Waveforms {
-    /// Returns the result of a run of `run_query` that misses no reserved change which concerns `search`.
+    /// Returns the result of a run of `run_query` that misses no change which concerns `search` and precedes this call.
     ///
-    /// A query of the present normally runs beside the listing of those changes, and again if there are any.
+    /// A query of the present normally runs at once, and again if its search has met such a change.
     pub async fn run_after_pending_changes<T, E, F>(
         &self,
         search: &Search,
@@ -49,27 +54,40 @@ impl Waveforms {
         E: From<WaveformError>,
         F: Future<Output = Result<T, E>>,
     {
-        let has_dates = self.cluster.rpc.get_active_format() >= FormatVersion::DATED_CHANGES;
-        if search.buckets.is_empty() || search.as_of.is_none() && !has_dates {
+        let format = self.cluster.rpc.get_active_format();
+        if search.buckets.is_empty()
+            || search.as_of.is_none() && format < FormatVersion::DATED_CHANGES
+        {
             return run_query().await;
         }
-        let known = self.pending_changes.known.lock().clone();
-        let lookup = self.find_concerning_changes(search).boxed();
-        // A concurrent search could miss a change that is published just before the listing.
-        let changes = if search.as_of.is_some()
-            || known.iter().any(|change| self.may_concern(change, search))
-        {
-            lookup.await?
-        } else {
-            let (result, changes) = try_join(run_query(), lookup.map(Ok)).await?;
-            match changes? {
-                changes if changes.is_empty() => return Ok(result),
-                changes => changes,
+        if search.as_of.is_none() && format >= FormatVersion::ANNOUNCEMENTS {
+            let receiver = self.cluster.metadata.subscribe_to_pending_changes();
+            let result = run_query().await?;
+            if !self.has_met_change(receiver, search).boxed().await {
+                return Ok(result);
             }
-        };
+        }
         search.permit.shrink_memory(0);
-        self.wait_for_changes(changes, search.as_of).boxed().await?;
+        self.wait_for_publication(search).boxed().await?;
         run_query().await
+    }
+
+    /// Returns whether one of the changes that `receiver` has may concern `search`.
+    async fn has_met_change(
+        &self,
+        mut receiver: Receiver<Arc<[DatedChange]>>,
+        search: &Search,
+    ) -> bool {
+        let mut lists = Vec::new();
+        for _ in 0..receiver.len() {
+            match receiver.try_recv() {
+                Ok(changes) => lists.push(changes),
+                Err(TryRecvError::Lagged(_)) => return true,
+                Err(_) => break,
+            }
+        }
+        let changes = Vec::from_iter(lists.iter().flat_map(|changes| changes.iter()));
+        !self.select_concerning(changes, search).await.is_empty()
     }
 
     /// Returns the result of a listing that has started after this call.
@@ -83,9 +101,6 @@ impl Waveforms {
         }
         let start_time = Instant::now();
         let listing: Listing = (self.cluster.metadata.list_dated_changes().await).map(Arc::from);
-        if let Ok(changes) = &listing {
-            self.pending_changes.known.lock().clone_from(changes);
-        }
         *latest = Some((start_time, listing.clone()));
         listing
     }
@@ -93,6 +108,7 @@ impl Waveforms {
     /// Returns false if what the shard has reported of `change` rules out an effect on `search`.
     fn may_concern(&self, change: &DatedChange, search: &Search) -> bool {
         self.is_effective(change, &search.buckets, search.as_of)
+            && (change.interval.as_ref()).is_none_or(|interval| search.depends_on_times(interval))
             && (change.rows.as_ref()).is_none_or(|rows| search.depends_on_rows(rows))
     }
 
@@ -105,26 +121,36 @@ impl Waveforms {
     ) -> bool {
         let DatedChange { name, time, .. } = change;
         buckets.contains(&name.bucket)
-            && as_of.is_none_or(|as_of| *time <= as_of)
+            // The time of an announced change will be after a final one.
+            && as_of.is_none_or(|as_of| change.announcement.is_none() && *time <= as_of)
             && !self.objects.is_withdrawn(&name.bucket, &name.key)
     }
 
-    /// Returns the pending changes that can alter the answer to `search`. One with an unreadable index can.
-    async fn find_concerning_changes(
+    /// Returns those of `changes` that can alter the answer to `search`. One with an unreadable index can.
+    async fn select_concerning(
         &self,
+        mut changes: Vec<&DatedChange>,
         search: &Search,
-    ) -> Result<Vec<DatedChange>, WaveformError> {
-        let listing = self.list_pending_changes().await?;
-        let candidates = (listing.iter()).filter(|change| self.may_concern(change, search));
+    ) -> Vec<DatedChange> {
+        changes.retain(|change| self.may_concern(change, search));
+        changes.sort_by_key(|change| (change.time, &change.name, change.announcement));
+        changes.dedup();
         let check_index = |change: DatedChange| async move {
             let is_concerning = change.rows.is_some()
                 || (self.objects.load_rows(&change.name).await)
                     .map_or(true, |rows| search.depends_on_rows(&rows));
             is_concerning.then_some(change)
         };
-        let checks = stream::iter(Vec::from_iter(candidates.cloned())).map(check_index);
+        let checks = stream::iter(Vec::from_iter(changes.into_iter().cloned())).map(check_index);
         let results: Vec<_> = checks.buffered(MAX_CONCURRENT_LOOKUPS).collect().await;
-        Ok(results.into_iter().flatten().collect())
+        results.into_iter().flatten().collect()
+    }
+
+    /// Waits for the changes that concern `search` now.
+    async fn wait_for_publication(&self, search: &Search) -> Result<(), WaveformError> {
+        let listing = self.list_pending_changes().await?;
+        let changes = self.select_concerning(listing.iter().collect(), search);
+        self.wait_for_changes(changes.await, search.as_of).await
     }
 
     /// Waits until none of `changes` is pending. Later ones do not count, so ingest cannot starve a query.
@@ -134,27 +160,55 @@ impl Waveforms {
         as_of: Option<Timestamp>,
     ) -> Result<(), WaveformError> {
         let (start_time, now) = (Instant::now(), Timestamp::now());
-        changes.sort_by_key(|change| change.time);
-        while let Some(DatedChange { name, time, .. }) = changes.first() {
-            let max_wait = MAX_CHANGE_AGE.saturating_sub(now.saturating_duration_since(*time));
-            if start_time.elapsed() > max_wait.max(MIN_WAIT) {
-                let (subject, alternative) = match as_of {
-                    Some(_) => ("asof", "choose an earlier time"),
-                    None => ("the answer", "set asof to a time before that change"),
-                };
-                return Err(ObjectError::Unavailable(format!(
-                    "{subject} is not final, because an upload or correction of {:?} in bucket {} is pending; \
-                     retry once writes are available, or {alternative}",
-                    name.key, name.bucket
-                ))
-                .into());
+        while !changes.is_empty() {
+            let elapsed = start_time.elapsed();
+            let mut cancellations = Vec::new();
+            for change in &changes {
+                let age = now.saturating_duration_since(change.time);
+                match change.announcement {
+                    Some(id) if elapsed > MAX_ANNOUNCEMENT_WAIT => cancellations.push(
+                        (self.cluster.metadata).cancel_announcements(change.name.clone(), id),
+                    ),
+                    None if elapsed > MAX_CHANGE_AGE.saturating_sub(age).max(MIN_WAIT) => {
+                        return Err(describe_pending_change(&change.name, as_of));
+                    }
+                    _ => {}
+                }
             }
+            try_join_all(cancellations).await?;
             sleep(POLL_INTERVAL).await;
             let listing = self.list_pending_changes().await?;
-            changes.retain(|change| {
-                (listing.iter()).any(|other| other.time == change.time && other.name == change.name)
-            });
+            changes = Vec::from_iter(
+                (changes.iter()).filter_map(|change| find_current_state(&listing, change).cloned()),
+            );
         }
         Ok(())
     }
+}
+
+/// Returns the entry of `listing` that is `change`, or else the reservation that may have followed its announcement.
+fn find_current_state<'a>(
+    listing: &'a [DatedChange],
+    change: &DatedChange,
+) -> Option<&'a DatedChange> {
+    let mut entries = listing.iter().filter(|other| other.name == change.name);
+    let is_same = |other: &&DatedChange| {
+        (other.time, other.announcement) == (change.time, change.announcement)
+    };
+    (entries.clone().find(is_same)).or_else(|| {
+        entries.find(|other| change.announcement.is_some() && other.announcement.is_none())
+    })
+}
+
+fn describe_pending_change(name: &FileName, as_of: Option<Timestamp>) -> WaveformError {
+    let (subject, alternative) = match as_of {
+        Some(_) => ("asof", "choose an earlier time"),
+        None => ("the answer", "set asof to a time before that change"),
+    };
+    ObjectError::Unavailable(format!(
+        "{subject} is not final, because an upload or correction of {:?} in bucket {} is pending; \
+         retry once writes are available, or {alternative}",
+        name.key, name.bucket
+    ))
+    .into()
 }

@@ -1,5 +1,7 @@
 //! Decides without a catalog whether the rows of one file can alter the answer to a search.
 
+use std::ops::RangeInclusive;
+
 use clast_metadata::SecondaryRow;
 use clast_mseed::{Interval, MAX_MARGIN_SECONDS, MAX_SAMPLE_DISTANCE, Time};
 use clast_rpc::encoding::decode;
@@ -17,6 +19,12 @@ impl Search {
         rows.iter().any(|row| self.depends_on_row(row))
     }
 
+    /// Returns false if no row within `interval` can satisfy [`Self::depends_on_rows`].
+    pub(crate) fn depends_on_times(&self, interval: &RangeInclusive<i64>) -> bool {
+        let reach = compute_reach(interval, MAX_MARGIN_SECONDS);
+        (self.selectors.iter()).any(|selector| reach.intersect(selector.window).is_some())
+    }
+
     fn depends_on_row(&self, row: &SecondaryRow) -> bool {
         let Ok(RowValue::V1(fields) | RowValue::V2(fields)) = decode(&row.value) else {
             return true;
@@ -26,12 +34,10 @@ impl Search {
             None if has_slow_band(&row.names[3]) => MAX_MARGIN_SECONDS,
             None => 0.0,
         };
-        let extent = Interval {
-            start: Time(*row.interval.start()),
-            end: Time(*row.interval.end()),
-        };
-        let reach = (extent.restore_leap_second())
-            .add_margin(margin.clamp(INITIAL_MARGIN, MAX_MARGIN_SECONDS));
+        let reach = compute_reach(
+            &row.interval,
+            margin.clamp(INITIAL_MARGIN, MAX_MARGIN_SECONDS),
+        );
         self.quality_codes.contains(fields.quality.to_code())
             && self.selectors.iter().any(|selector| {
                 let mut codes = selector.patterns.iter().zip(&row.names);
@@ -39,6 +45,14 @@ impl Search {
                     && codes.all(|(patterns, code)| matches_any_pattern(patterns, code))
             })
     }
+}
+
+fn compute_reach(interval: &RangeInclusive<i64>, margin: f64) -> Interval {
+    let extent = Interval {
+        start: Time(*interval.start()),
+        end: Time(*interval.end()),
+    };
+    extent.restore_leap_second().add_margin(margin)
 }
 
 fn matches_any_pattern(patterns: &[String], code: &str) -> bool {

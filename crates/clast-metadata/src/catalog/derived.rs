@@ -17,6 +17,7 @@ use clast_raft::{ReadView, Transaction};
 use clast_rpc::{FormatVersion, Identity, encoding};
 use serde::{Deserialize, Serialize};
 
+use super::dated_changes::{DatedChange, list_dated_changes};
 use super::schema::{
     ATTACHMENT_REVISIONS, AVAILABILITY_ROWS, INDEX_STATE, MANIFESTS, REPLACED_KEYS, ROW_QUEUE,
     ROWS_BY_FILE, ROWS_BY_TIME, SECONDARY_ROWS,
@@ -374,6 +375,9 @@ pub(crate) struct QueuePage {
     pub rows: Vec<QueuedRow>,
     /// The sequence numbers that later pages cover.
     pub remaining: Range<u64>,
+    /// In the first page of a query, those of the whole shard.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pending_changes: Vec<DatedChange>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -472,7 +476,12 @@ impl Query for ListQueuedRows {
                 }
             }
         }
+        let pending_changes = match self.filter {
+            QueueFilter::Query { .. } if self.sequences.start == 0 => list_dated_changes(view)?,
+            _ => Vec::new(),
+        };
         Ok(QueuePage {
+            pending_changes,
             progress,
             rows,
             remaining,

@@ -2,6 +2,7 @@
 //!
 //! Everything about one key is in one shard, so a completion is a single atomic command.
 
+pub(crate) mod announcements;
 pub(crate) mod availability;
 pub(crate) mod backfill;
 pub(crate) mod chunk_ref;
@@ -34,6 +35,7 @@ pub(crate) mod uploads;
 pub(crate) mod usage;
 pub(crate) mod volume_files;
 
+use announcements::{AnnounceChange, CancelAnnouncements};
 use availability::query::FindAvailability;
 use availability::update::UpdateTrees;
 use backfill::{AdvanceBackfill, CountKeys, GetBackfillPage, GetBackfillState, RecordSharedCopy};
@@ -90,6 +92,8 @@ crate::request::define_machine! {
         SetExclusion,
         RaiseFinalTime,
         ClaimDigest,
+        AnnounceChange,
+        CancelAnnouncements,
         ReserveKey,
         ReserveChange,
         PublishKey,

@@ -15,6 +15,7 @@ use clast_raft::{ReadView, Transaction};
 use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
+use super::announcements::{AnnouncementId, check_announcement, remove_announcements};
 use super::chunk_ref::packed;
 use super::confirmations::load_confirmation_count;
 use super::copy_index::index_copy;
@@ -243,8 +244,14 @@ pub(super) fn check_not_pending(view: &ReadView, name: &FileName) -> Outcome<()>
     Ok(())
 }
 
-fn get_reservation_format(min_position: Option<ShardPosition>) -> FormatVersion {
-    min_position.map_or(FormatVersion::V2, |_| FormatVersion::V16)
+fn get_reservation_format(
+    min_position: Option<ShardPosition>,
+    announcement: Option<AnnouncementId>,
+) -> FormatVersion {
+    match announcement {
+        Some(_) => FormatVersion::ANNOUNCEMENTS,
+        None => min_position.map_or(FormatVersion::V2, |_| FormatVersion::V16),
+    }
 }
 
 /// Reserves an absent key, and closes the upload of `completed`. In every other case nothing
@@ -255,20 +262,37 @@ pub(crate) struct ReserveKey {
     pub completed: Option<CompletedParts>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_position: Option<ShardPosition>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub announcement: Option<AnnouncementId>,
 }
 
 impl Command for ReserveKey {
     type Response = Reservation;
 
     fn get_required_format(&self) -> FormatVersion {
-        get_reservation_format(self.min_position).max(self.insert.get_required_format())
+        get_reservation_format(self.min_position, self.announcement)
+            .max(self.insert.get_required_format())
     }
 
     fn apply(self, transaction: &mut Transaction, profile: Profile) -> Outcome<Reservation> {
+        let (name, announcement) = (self.insert.manifest.get_name(), self.announcement);
+        let reservation = self.reserve_absent_key(transaction, profile)?;
+        remove_announcements(transaction, &name, announcement)?;
+        Ok(reservation)
+    }
+}
+
+impl ReserveKey {
+    fn reserve_absent_key(
+        self,
+        transaction: &mut Transaction,
+        profile: Profile,
+    ) -> Outcome<Reservation> {
         let Self {
             insert,
             completed,
             min_position,
+            announcement,
         } = self;
         check_position(transaction, min_position)?;
         let (manifest, name) = (&insert.manifest, insert.manifest.get_name());
@@ -281,6 +305,7 @@ impl Command for ReserveKey {
         }
         if manifest.is_searchable(&insert.secondary_rows) {
             check_not_final(transaction, manifest.created_at)?;
+            check_announcement(transaction, &name, announcement, manifest.created_at)?;
         }
         let refused = find_refused(transaction, manifest)?;
         if !refused.is_empty() {
@@ -310,6 +335,8 @@ pub(crate) struct ReserveChange {
     pub exclusion: Exclusion,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_position: Option<ShardPosition>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub announcement: Option<AnnouncementId>,
     /// The command is rejected if it would succeed, but the key has another count.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub confirmation_count: Option<u64>,
@@ -319,7 +346,7 @@ impl Command for ReserveChange {
     type Response = KeyState;
 
     fn get_required_format(&self) -> FormatVersion {
-        get_reservation_format(self.min_position)
+        get_reservation_format(self.min_position, self.announcement)
             .max(self.insert.get_required_format())
             .max(self.exclusion.get_required_format())
             .max((self.confirmation_count).map_or(FormatVersion::V2, |_| FormatVersion::V17))
@@ -343,6 +370,7 @@ impl Command for ReserveChange {
                 && correction.action.get_exclusion().is_some()
             {
                 check_not_final(transaction, correction.time)?;
+                check_announcement(transaction, &name, self.announcement, correction.time)?;
             }
             let change = PendingChange {
                 manifest: self.insert.manifest,
@@ -351,6 +379,7 @@ impl Command for ReserveChange {
             };
             reserve_change(transaction, &change, profile)?;
         }
+        remove_announcements(transaction, &name, self.announcement)?;
         let owned = self.insert.owned_chunks.iter_addresses();
         queue_unused_by_key(transaction, &name, owned)?;
         require_state(transaction, &name)

@@ -6,6 +6,7 @@ use clast_codec::Hash;
 use clast_planner::{ChunkAddress, RangeSet};
 use serde::{Deserialize, Serialize};
 
+use super::announcements::Partition;
 use super::backfill::{BackfillCursor, BackfillProgress};
 use super::derived::IndexProgress;
 use super::publication::{CopyChunks, PendingChange};
@@ -50,6 +51,8 @@ pub(super) const VOLUME_COPIES: Table<(u64, FileName)> = Table::new(31);
 pub(super) const PENDING_CHANGES: Table<PendingChange> = Table::new(40);
 /// The keys of [`PENDING_CHANGES`], by one byte of their hash.
 pub(super) const PENDING_NAMES: Table<BTreeSet<FileName>> = Table::new(39);
+/// The changes that are about to be reserved, by four bits of the hash of bucket and key.
+pub(super) const ANNOUNCEMENTS: Table<Partition> = Table::new(38);
 /// The copy of the published manifest and exclusion, by bucket and key.
 pub(super) const MANIFEST_COPIES: Table<CopyChunks> = Table::new(41);
 /// One row once the backfill has started.

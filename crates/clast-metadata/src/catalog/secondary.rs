@@ -19,6 +19,7 @@ use clast_rpc::{FormatVersion, Identity};
 use serde::{Deserialize, Serialize};
 
 use super::corrections::put_exclusion;
+use super::dated_changes::{DatedChange, list_dated_changes};
 use super::derived::write_rows;
 use super::publication::{check_not_pending, request_copy};
 use super::schema::{ATTACHMENT_REVISIONS, EXCLUSIONS, INDEX_STATE, ROWS_BY_TIME, SECONDARY_ROWS};
@@ -318,9 +319,21 @@ pub(crate) struct RowPage {
     pub rows: Vec<(usize, ObjectRow)>,
     pub next_cursor: Option<Cursor>,
     examined_count: usize,
+    /// In a first page, those of the whole shard in the state that was searched.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pending_changes: Vec<DatedChange>,
 }
 
 impl RowPage {
+    /// Returns a page without rows, for a search that continues at `cursor`.
+    fn new(view: &ReadView, cursor: &Cursor) -> Outcome<Self> {
+        let mut page = Self::default();
+        if cursor.selector_index == 0 && cursor.key.is_none() {
+            page.pending_changes = list_dated_changes(view)?;
+        }
+        Ok(page)
+    }
+
     /// Adds the rows of `scan` from `cursor` on. Breaks with the next key if the page is full.
     fn add_rows(
         &mut self,
@@ -378,7 +391,7 @@ impl Query for FindSecondaryRows {
         for as_of in BTreeSet::from_iter(self.selectors.iter().map(|selector| selector.as_of)) {
             check_indexed(view, &self.buckets, as_of)?;
         }
-        let mut page = RowPage::default();
+        let mut page = RowPage::new(view, &self.cursor)?;
         let mut last_seek = None;
         for (selector_index, selector) in self
             .selectors
@@ -424,7 +437,7 @@ impl Query for FindRowsByTime {
             return Err(Rejection::IndexNotReady.into());
         }
         let (mut page, scan) = (
-            RowPage::default(),
+            RowPage::new(view, &self.cursor)?,
             Scan::new_by_time(&self.buckets, &self.selector),
         );
         if let ControlFlow::Break(key) = page.add_rows(view, &scan, self.cursor, &mut None)? {

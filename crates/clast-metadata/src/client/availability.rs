@@ -236,7 +236,8 @@ impl<T: Transport> MetadataClient<T> {
                 selector: superset.clone(),
                 withdrawn_names: withdrawn_names.iter().filter(is_local).cloned().collect(),
             };
-            let page = self.list_queue(shard, &filter, ALL_SEQUENCES).await?;
+            let mut page = self.list_queue(shard, &filter, ALL_SEQUENCES).await?;
+            self.report_pending_changes(&mut page.pending_changes);
             let transfer = Transfer {
                 load_spans,
                 request: Some(request),

@@ -65,21 +65,25 @@ impl<T: Transport> MetadataClient<T> {
                 time: Timestamp(0),
                 rows: None,
                 time_range: None,
+                interval: None,
+                announcement: None,
             })))
         };
         let shards = 0..self.transport.get_catalog_shard_count();
         Ok(try_join_all(shards.map(list_changes)).await?.concat())
     }
 
+    /// Returns the times of `shard`, or of `cluster` for `None`.
+    pub(super) async fn get_group_times(&self, shard: Option<u32>) -> Result<GroupTimes> {
+        match shard {
+            Some(shard) => self.query_shard(shard, GetGroupTimes {}).await,
+            None => self.query_cluster(GetGroupTimes {}).await,
+        }
+    }
+
     /// Returns the times of each shard, and of `cluster` as `None`.
     async fn list_group_times(&self) -> Result<Vec<(Option<u32>, GroupTimes)>> {
-        let query_group = |shard| async move {
-            let times = match shard {
-                Some(shard) => self.query_shard(shard, GetGroupTimes {}).await?,
-                None => self.query_cluster(GetGroupTimes {}).await?,
-            };
-            Ok((shard, times))
-        };
+        let query_group = |shard| async move { Ok((shard, self.get_group_times(shard).await?)) };
         let shards = (0..self.transport.get_catalog_shard_count()).map(Some);
         try_join_all(shards.chain([None]).map(query_group)).await
     }

@@ -1,6 +1,7 @@
 //! The typed client of both state machines.
 
 mod accounting;
+mod announcements;
 mod availability;
 mod backfill;
 mod catalog;
@@ -146,6 +147,8 @@ pub struct MetadataClient<T = RaftClient> {
     renewal_count: Arc<AtomicU64>,
     page_queue: Arc<secondary::PageQueue>,
     positions: Arc<positions::KnownPositions>,
+    /// Gets the pending changes that the responses to searches list.
+    observed_changes: tokio::sync::broadcast::Sender<Arc<[crate::DatedChange]>>,
     is_for_recovery: bool,
 }
 
@@ -157,6 +160,9 @@ impl<T: Transport> MetadataClient<T> {
             transport,
             renewal_count: Arc::default(),
             positions: Arc::default(),
+            observed_changes: tokio::sync::broadcast::Sender::new(
+                announcements::MAX_OBSERVATION_COUNT,
+            ),
             is_for_recovery: false,
         }
     }

@@ -8,8 +8,8 @@ use crate::catalog::publication::{
     GetKeyState, ListPendingKeys, PublishKey, ReserveChange, ReserveKey,
 };
 use crate::{
-    CompletedParts, Exclusion, FileName, KeyState, KeyVersion, ManifestInsert, Reservation,
-    StoredCopy,
+    AnnouncementId, CompletedParts, Exclusion, FileName, KeyState, KeyVersion, ManifestInsert,
+    Reservation, StoredCopy,
 };
 
 impl<T: Transport> MetadataClient<T> {
@@ -21,10 +21,21 @@ impl<T: Transport> MetadataClient<T> {
         insert: ManifestInsert,
         completed: Option<CompletedParts>,
     ) -> Result<Reservation> {
+        self.reserve_announced_key(insert, completed, None).await
+    }
+
+    /// Like [`Self::reserve_key`]. If `announcement` has been cancelled, the time of `insert` is rejected as final.
+    pub async fn reserve_announced_key(
+        &self,
+        insert: ManifestInsert,
+        completed: Option<CompletedParts>,
+        announcement: Option<AnnouncementId>,
+    ) -> Result<Reservation> {
         let shard = self.compute_shard(&insert.manifest.bucket, &insert.manifest.key);
         let command = ReserveKey {
             insert,
             completed,
+            announcement,
             min_position: self.positions.get_position(shard),
         };
         let reservation = self.propose_to_shard(shard, command).await?;
@@ -42,7 +53,18 @@ impl<T: Transport> MetadataClient<T> {
         insert: ManifestInsert,
         exclusion: Exclusion,
     ) -> Result<KeyState> {
-        self.propose_change(expected, insert, exclusion, None).await
+        (self.reserve_announced_change(expected, insert, exclusion, None)).await
+    }
+
+    /// Like [`Self::reserve_change`]. If `announcement` has been cancelled, the time of the correction is rejected as final.
+    pub async fn reserve_announced_change(
+        &self,
+        expected: KeyVersion,
+        insert: ManifestInsert,
+        exclusion: Exclusion,
+        announcement: Option<AnnouncementId>,
+    ) -> Result<KeyState> {
+        (self.propose_change(expected, insert, exclusion, None, announcement)).await
     }
 
     /// Like [`Self::reserve_change`], for a revision whose new chunks were checked after `state` was read.
@@ -55,7 +77,7 @@ impl<T: Transport> MetadataClient<T> {
         insert: ManifestInsert,
     ) -> Result<KeyState> {
         let count = Some(state.confirmation_count);
-        self.propose_change(state.get_version(), insert, state.exclusion, count)
+        self.propose_change(state.get_version(), insert, state.exclusion, count, None)
             .await
     }
 
@@ -85,6 +107,7 @@ impl<T: Transport> MetadataClient<T> {
         insert: ManifestInsert,
         exclusion: Exclusion,
         confirmation_count: Option<u64>,
+        announcement: Option<AnnouncementId>,
     ) -> Result<KeyState> {
         let shard = self.compute_shard(&insert.manifest.bucket, &insert.manifest.key);
         let command = ReserveChange {
@@ -93,6 +116,7 @@ impl<T: Transport> MetadataClient<T> {
             exclusion,
             min_position: self.positions.get_position(shard),
             confirmation_count,
+            announcement,
         };
         Ok(self.observe_state(shard, self.propose_to_shard(shard, command).await?))
     }

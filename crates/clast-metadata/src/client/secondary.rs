@@ -80,7 +80,7 @@ impl PageQueue {
             self.waiting.lock().await.remove(&key);
             client.call_shard(shard, RequestKind::Query, query).await
         };
-        decode_response(&reply.get_or_init(send_request).await.clone()?)
+        client.decode_page(&reply.get_or_init(send_request).await.clone()?)
     }
 }
 
@@ -247,7 +247,13 @@ impl<T: Transport> MetadataClient<T> {
 
     /// Sends an encoded [`FindSecondaryRows`], which all shards share.
     pub(super) async fn find_page(&self, shard: u32, query: Bytes) -> Result<RowPage> {
-        decode_response(&self.call_shard(shard, RequestKind::Query, query).await?)
+        self.decode_page(&self.call_shard(shard, RequestKind::Query, query).await?)
+    }
+
+    fn decode_page(&self, reply: &Reply) -> Result<RowPage> {
+        let mut page: RowPage = decode_response(reply)?;
+        self.report_pending_changes(&mut page.pending_changes);
+        Ok(page)
     }
 
     /// Returns whether the secondary rows of an object are hidden.

@@ -1,6 +1,8 @@
-//! The decisions of operators that gateways copy to every node, so that a recovery cannot undo them.
+//! The decisions of operators that gateways copy to every node, so that a recovery cannot undo them, and
+//! the number of nodes, so that it knows how many have not answered.
 
 use clast_codec::Profile;
+use clast_planner::epochs::COUNTER_VALUES_PER_EPOCH;
 use clast_planner::{Membership, Node, NodeId, SiteId};
 use clast_raft::{ReadView, Transaction};
 use clast_rpc::{FormatVersion, Identity};
@@ -26,12 +28,45 @@ pub enum Restriction {
     RevokedKey(AccessKey),
     /// Of several for one key, the highest revision applies.
     Withdrawal(Withdrawal),
+    /// Of several, the greatest applies.
+    NodeCount(NodeCount),
+}
+
+/// The size of the node table. Later values are greater, and all gateways sign the same ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NodeCount {
+    recovery_epoch: u32,
+    /// The names that have ever joined.
+    joined_count: usize,
+    /// Those of them that are retired or removed.
+    departed_count: usize,
+}
+
+impl NodeCount {
+    /// Returns the number of nodes that may hold a slot.
+    pub fn count_members(self) -> usize {
+        self.joined_count.saturating_sub(self.departed_count)
+    }
+
+    fn load(view: &ReadView) -> Outcome<Self> {
+        let mut nodes = NODES.scan_all(view, ())?;
+        nodes.retain(|node| !node.name.starts_with(PLACEHOLDER_PREFIX));
+        let mut retired_nodes = RETIRED_NODES.scan_all(view, ())?;
+        retired_nodes.retain(|node| !node.name.starts_with(PLACEHOLDER_PREFIX));
+        let removed_nodes = (nodes.iter()).filter(|node| node.membership == Membership::Removed);
+        let revision = Sequence::Revision.peek_number(view)?;
+        Ok(Self {
+            recovery_epoch: (revision / COUNTER_VALUES_PER_EPOCH) as u32,
+            joined_count: nodes.len() + retired_nodes.len(),
+            departed_count: removed_nodes.count() + retired_nodes.len(),
+        })
+    }
 }
 
 /// The answer to a listing of the restrictions.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RestrictionPage {
-    /// All removals and revocations, and the next withdrawals.
+    /// The node count, all removals and revocations, and the next withdrawals.
     pub restrictions: Vec<Restriction>,
     /// The sequence number of the last of these withdrawals, if there is one.
     pub withdrawal_number: Option<u64>,
@@ -47,6 +82,9 @@ impl Query for GetRestrictions {
 
     fn execute(self, view: &ReadView, _: &Identity) -> Outcome<RestrictionPage> {
         let mut restrictions = Vec::new();
+        if view.get_format_version() >= FormatVersion::NODE_COUNTS {
+            restrictions.push(Restriction::NodeCount(NodeCount::load(view)?));
+        }
         for node in RETIRED_NODES.scan_all(view, ())? {
             if node.membership == Membership::Removed && !node.name.starts_with(PLACEHOLDER_PREFIX)
             {

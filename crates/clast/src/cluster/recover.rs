@@ -30,7 +30,7 @@ pub struct RecoverArguments {
     /// Carry out the recovery. Without this option, the command only shows what it would do
     #[arg(long)]
     apply: bool,
-    /// Resume service even if some data cannot be recovered from the reachable nodes. Nothing of it is deleted, and it becomes readable if its holders return
+    /// Resume service even if some data cannot be recovered from the reachable nodes, or only the absent ones may know of it. Nothing of it is deleted, and it becomes readable if its holders return
     #[arg(long, requires = "apply")]
     accept_data_loss: bool,
     /// Resume service even if only the absent nodes may know that a file is withdrawn. Such a file is readable until one of them returns
@@ -78,8 +78,11 @@ impl RecoverArguments {
             .context("the recovery is unfinished; run the command again to continue it")?;
         self.output.print_report(&report)?;
         let (mut causes, mut flags) = (Vec::new(), Vec::new());
-        if !report.losses.is_empty() && !self.accept_data_loss {
-            causes.push("some data cannot be recovered");
+        if (report.may_lack_volumes || !report.losses.is_empty()) && !self.accept_data_loss {
+            causes.push(match report.losses.is_empty() {
+                true => "the absent nodes may hold volumes of which no other node has a trace",
+                false => "some data cannot be recovered",
+            });
             flags.push("--accept-data-loss");
         }
         if report.may_lack_withdrawals && !self.accept_lost_withdrawals {
@@ -195,6 +198,7 @@ impl Report for RecoveryReport {
             writeln!(output, "Old metadata\t{proof}")?;
         }
         for (label, count) in [
+            ("Nodes absent", self.absent_node_count as u64),
             ("Slot files audited", self.audited_file_count),
             ("Volumes corrected", self.updated_volumes.len() as u64),
             ("Volumes added", self.added_volumes.len() as u64),
@@ -237,6 +241,12 @@ impl Report for RecoveryReport {
             writeln!(
                 output,
                 "Unreconciled volume\t{volume}; it is kept as it is until its holders return"
+            )?;
+        }
+        if self.may_lack_volumes {
+            writeln!(
+                output,
+                "Volumes\tmay be missing; their keys are absent until the holders return"
             )?;
         }
         if self.may_lack_withdrawals {

@@ -65,3 +65,49 @@ async fn clock_that_is_29_minutes_behind_can_supersede() {
     let time = Timestamp(Timestamp::now().0 - 29 * 60_000);
     assert_eq!(client.check_supersession_time(&name, time).await, Ok(()));
 }
+
+#[tokio::test]
+async fn searches_report_a_change_from_its_announcement_to_its_publication() {
+    let client = &Fixture::start().await.client;
+    let mut insert = build_write("key", [1]);
+    let name = insert.manifest.get_name();
+    let list_announcements = async || {
+        let mut receiver = client.subscribe_to_pending_changes();
+        let selector = RowSelector {
+            patterns: [(); 4].map(|()| vec!["OTHER".to_owned()]),
+            interval: 0..=0,
+            as_of: None,
+        };
+        let (buckets, selectors) = ([BUCKET.to_owned()], [selector]);
+        let admit_page = |_| Ok::<_, MetadataError>(());
+        (client
+            .find_rows_by_name(&buckets, &selectors, 1, admit_page)
+            .await)
+            .unwrap();
+        let changes = receiver.try_recv().unwrap_or_default();
+        assert_eq!(client.list_dated_changes().await.unwrap(), *changes);
+        Vec::from_iter(changes.iter().map(|change| change.announcement))
+    };
+    let rows = insert.secondary_rows.clone();
+    let announce_change = async || client.announce_change(name.clone(), &rows).await.unwrap();
+
+    let (cancelled_id, _) = announce_change().await;
+    assert_eq!(list_announcements().await, [cancelled_id]);
+    (client
+        .cancel_announcements(name.clone(), cancelled_id.unwrap())
+        .await)
+        .unwrap();
+    assert_eq!(list_announcements().await, []);
+    // The first of these stands for a duplicate.
+    announce_change().await;
+    let (id, time) = announce_change().await;
+    insert.manifest.created_at = time;
+    let refusal = client.reserve_announced_key(insert.clone(), None, cancelled_id);
+    assert_eq!(expect_rejection(refusal.await), Rejection::FinalTime(time));
+
+    (client.reserve_announced_key(insert, None, id).await).unwrap();
+    assert_eq!(list_announcements().await, [None]);
+    let state = client.get_key_state(name.clone()).await.unwrap().unwrap();
+    publish_state(client, &state).await;
+    assert_eq!(list_announcements().await, []);
+}

@@ -8,16 +8,12 @@ use std::time::Duration;
 
 use openraft::ReadPolicy;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use super::Raft;
 use crate::protocol::Refusal;
 
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(5);
-/// Where rounds are long, the first read after an idle period waits this long for others. A time query
-/// sends two reads to each shard at once, and the second would otherwise take two rounds.
-const BATCH_DELAY: Duration = Duration::from_millis(2);
-const MIN_LONG_ROUND_DURATION: Duration = Duration::from_millis(10);
 
 pub(crate) struct ReadBarrier(mpsc::UnboundedSender<oneshot::Sender<Result<(), Refusal>>>);
 
@@ -26,12 +22,7 @@ impl ReadBarrier {
         let (sender, mut receiver) = mpsc::unbounded_channel::<oneshot::Sender<_>>();
         tokio::spawn(async move {
             let mut waiters = Vec::new();
-            let mut should_batch = false;
             while receiver.recv_many(&mut waiters, usize::MAX).await > 0 {
-                if should_batch {
-                    sleep(BATCH_DELAY).await;
-                    waiters.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
-                }
                 let start_time = Instant::now();
                 let result = raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
                 let result = result.map(drop).map_err(Refusal::from_transient);
@@ -39,9 +30,7 @@ impl ReadBarrier {
                     // A cancelled read has dropped its receiver.
                     let _ = waiter.send(result.clone());
                 }
-                let is_long = start_time.elapsed() >= MIN_LONG_ROUND_DURATION;
                 sleep_until(start_time + MIN_ROUND_INTERVAL).await;
-                should_batch = is_long && receiver.is_empty();
             }
         });
         Self(sender)
