@@ -7,6 +7,7 @@ use std::ops::Range;
 use clast_metadata::{Stripe, StripeList};
 use clast_mseed::Channel;
 use clast_objects::ObjectError;
+use clast_planner::ChunkAddress;
 
 use crate::WaveformError;
 
@@ -37,6 +38,12 @@ impl PlannedFile {
         }
     }
 
+    /// Returns the address of the added stripe that has the byte at `offset`.
+    pub fn find_address(&self, offset: u64) -> Option<ChunkAddress> {
+        let (_, stripe) = self.stripes.range(offset + 1..).next()?;
+        stripe.chunks().first().map(|chunk| chunk.address)
+    }
+
     /// Returns the stripes that hold `range`, and `range` relative to the first of them. All must
     /// have been added.
     pub fn locate_range(&self, range: Range<u64>) -> (StripeList, Range<u64>) {
@@ -55,7 +62,6 @@ impl PlannedFile {
 mod tests {
     use clast_codec::{Hash, Profile};
     use clast_metadata::ChunkRef;
-    use clast_planner::ChunkAddress;
     use clast_planner::stripe::StripeGeometry;
 
     use super::*;

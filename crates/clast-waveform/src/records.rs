@@ -6,6 +6,7 @@ use std::sync::Arc;
 use clast_common::task::start_task;
 use clast_mseed::split_block;
 use clast_objects::ObjectError;
+use futures::channel::mpsc;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -24,7 +25,7 @@ const RESERVED_BATCH_COUNT: usize = 2;
 /// The further batches that the queries of a gateway may read ahead together.
 pub(crate) const SHARED_BATCH_COUNT: usize = 64;
 const MAX_CONCURRENT_BATCHES: usize = 32;
-/// The reads of one batch.
+/// The reads in flight for each batch.
 const MAX_CONCURRENT_READS: usize = 32;
 /// The estimated memory of a planned channel or file, without its blocks.
 const PLAN_ENTRY_BYTES: usize = 768;
@@ -123,7 +124,6 @@ fn estimate_memory(plans: &[ChannelPlan], files: &PlannedFiles) -> usize {
 struct ReadAhead<Batches: Iterator> {
     reader: Arc<BlockReader>,
     batches: Peekable<Batches>,
-    /// Each batch is a task, so that it completes while a slow client does not poll the stream.
     pending: FuturesOrdered<BoxFuture<'static, BatchResult>>,
     /// One for each pending batch beyond [`RESERVED_BATCH_COUNT`].
     shared_permits: Vec<OwnedSemaphorePermit>,
@@ -132,9 +132,11 @@ struct ReadAhead<Batches: Iterator> {
 impl<Batches: Iterator<Item = Vec<RangeRead>>> ReadAhead<Batches> {
     /// Reads far ahead only while the client waits for the disks, so a slow one holds little memory.
     async fn receive_batch(&mut self) -> Option<BatchResult> {
-        self.start_batches(RESERVED_BATCH_COUNT);
-        let result = match self.pending.next().now_or_never() {
-            Some(result) => result,
+        let result = match self.pending.next().now_or_never().flatten() {
+            Some(result) => {
+                self.start_batches(RESERVED_BATCH_COUNT - 1);
+                Some(result)
+            }
             None => {
                 self.start_batches(MAX_CONCURRENT_BATCHES);
                 self.pending.next().await
@@ -145,16 +147,20 @@ impl<Batches: Iterator<Item = Vec<RangeRead>>> ReadAhead<Batches> {
     }
 
     fn start_batches(&mut self, max_count: usize) {
-        while self.pending.len() < max_count && self.batches.peek().is_some() {
-            if self.pending.len() >= RESERVED_BATCH_COUNT {
+        let mut batches = Vec::new();
+        while self.pending.len() + batches.len() < max_count && self.batches.peek().is_some() {
+            if self.pending.len() + batches.len() >= RESERVED_BATCH_COUNT {
                 let permits = self.reader.waveforms.read_ahead_permits.clone();
                 let Ok(permit) = permits.try_acquire_owned() else {
-                    return;
+                    break;
                 };
                 self.shared_permits.push(permit);
             }
-            let start_batch = |reads| start_task(self.reader.clone().read_batch(reads)).boxed();
-            self.pending.extend(self.batches.next().map(start_batch));
+            batches.extend(self.batches.next());
+        }
+        if !batches.is_empty() {
+            self.pending
+                .extend(self.reader.clone().start_reads(batches));
         }
     }
 }
@@ -169,15 +175,57 @@ struct BlockReader {
 }
 
 impl BlockReader {
-    async fn read_batch(self: Arc<Self>, reads: Vec<RangeRead>) -> BatchResult {
-        let start_read = move |read| start_task(self.clone().read_blocks(read));
-        let results = stream::iter(reads).map(start_read);
-        let mut blocks = results
-            .buffer_unordered(MAX_CONCURRENT_READS)
-            .try_concat()
-            .await?;
-        blocks.sort_unstable_by_key(|block| block.index);
-        Ok(blocks)
+    /// Starts the reads of `batches` in the order of their addresses, and returns the result of each batch.
+    ///
+    /// The files of one time are close to each other in a few volumes, whatever their stations. In this order,
+    /// most reads of a disk follow the previous one within less than a seek. See journal/cold-minute.md.
+    fn start_reads(
+        self: Arc<Self>,
+        batches: Vec<Vec<RangeRead>>,
+    ) -> Vec<BoxFuture<'static, BatchResult>> {
+        let concurrency = MAX_CONCURRENT_READS * batches.len();
+        let (mut reads, mut receivers) = (Vec::new(), Vec::new());
+        for batch in batches {
+            let (sender, receiver) = mpsc::unbounded();
+            let block_count: usize = batch.iter().map(|read| read.blocks.len()).sum();
+            reads.extend(batch.into_iter().map(|read| (read, sender.clone())));
+            receivers.push((receiver, block_count));
+        }
+        reads.sort_by_cached_key(|(read, _)| {
+            let address = self.files[&read.file_index].find_address(read.range.start);
+            (
+                address.map(|address| (address.volume, address.offset)),
+                read.range.start,
+            )
+        });
+        let start_read = move |(read, sender): (RangeRead, mpsc::UnboundedSender<_>)| {
+            let result = start_task(self.clone().read_blocks(read));
+            // A batch that has failed has dropped its receiver.
+            result.map(move |result| drop(sender.unbounded_send(result)))
+        };
+        let reads = stream::iter(reads)
+            .map(start_read)
+            .buffer_unordered(concurrency);
+        // The task continues while a slow client does not poll the stream, and ends with the last of its batches.
+        let task = start_task(reads.count()).boxed().shared();
+        let collect_blocks =
+            |(receiver, block_count): (mpsc::UnboundedReceiver<BatchResult>, usize)| {
+                let task = task.clone();
+                async move {
+                    let mut blocks = receiver.try_concat().await?;
+                    drop(task);
+                    // A panic of the task closes the channels too, and must not shorten the answer.
+                    assert_eq!(
+                        blocks.len(),
+                        block_count,
+                        "the reads of a batch have ended early"
+                    );
+                    blocks.sort_unstable_by_key(|block| block.index);
+                    Ok(blocks)
+                }
+                .boxed()
+            };
+        receivers.into_iter().map(collect_blocks).collect()
     }
 
     async fn read_blocks(self: Arc<Self>, read: RangeRead) -> BatchResult {
