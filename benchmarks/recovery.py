@@ -114,11 +114,30 @@ def measure_recovery(cluster: Clast, *options: str) -> None:
     )
 
 
+def measure_tree_build(cluster: Clast) -> None:
+    log_path = cluster.directory / "logs/gateway-0.log"
+    log_length = len(log_path.read_text())
+
+    def wait_for_message(message: str) -> tuple[float, float]:
+        wait_until(message, lambda: message in log_path.read_text()[log_length:])
+        return time.monotonic(), sum_cpu_seconds(pids)
+
+    cluster.run_dev("start", "gateway-0")
+    pids = cluster.list_pids()
+    start_time, start_cpu_seconds = wait_for_message("started to build the availability trees")
+    end_time, end_cpu_seconds = wait_for_message("the availability trees are complete")
+    print(
+        f"availability trees: {end_time - start_time:.1f} s, "
+        f"{end_cpu_seconds - start_cpu_seconds:.1f} s of CPU"
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("file_counts", nargs="+", type=int, help="ascending sizes of the archive")
     parser.add_argument("--cluster-options", default="--profile small --nodes 9 --sites 3")
     parser.add_argument("--catalog-shards", type=int, default=32)
+    parser.add_argument("--full-scan", action="store_true", help="also recover without checkpoints")
     arguments = parser.parse_args()
     options = (
         f"{arguments.cluster_options} --gateways 1 --catalog-shards {arguments.catalog_shards}"
@@ -137,7 +156,9 @@ def main() -> None:
             stored_count = file_count
             store_checkpoints(cluster, file_count)
             measure_recovery(cluster)
-            measure_recovery(cluster, "--ignore-checkpoints")
+            measure_tree_build(cluster)
+            if arguments.full_scan:
+                measure_recovery(cluster, "--ignore-checkpoints")
 
 
 if __name__ == "__main__":
