@@ -37,6 +37,12 @@ impl AccessClock {
     /// It waits for the first check of the history, and fails if that is lost.
     pub(crate) async fn require_recent_view(&self) -> Result<(), MetadataError> {
         self.history.confirm_history().await?;
+        // The view then misses withdrawals and revocations, and no command waits for this process.
+        if self.watcher.has_rolled_back() {
+            let message =
+                "the cluster group has returned to an earlier state, so this gateway restarts";
+            return Err(MetadataError::Unavailable(message.to_owned()));
+        }
         let confirmed_at = *self.confirmed_at.read();
         if confirmed_at.is_some_and(|time| time.elapsed() < self.access_cache_ttl) {
             return Ok(());
