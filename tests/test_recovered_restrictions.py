@@ -222,7 +222,9 @@ def test_groups_stay_closed_while_nodes_of_no_table_may_hold_a_volume(start_smal
         client, data_directory = cluster.create_client(), cluster.directory / "data"
         client.create_bucket(Bucket="archive")
         client.put_object(Bucket="archive", Key="key", Body=b"data")
-        volumes = [volume for volume in cluster.get_report("volume", "list") if volume["committed_length"]]
+        volumes = [
+            volume for volume in cluster.get_report("volume", "list") if volume["committed_length"]
+        ]
         holders = {slot["node"] for volume in volumes for slot in volume["slots"]}
         nodes = [f"node-{index}" for index in range(18)]
         other_nodes = [name for name in nodes if name not in holders]

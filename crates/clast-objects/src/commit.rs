@@ -170,8 +170,9 @@ impl Objects {
             let mut announcement = None;
             if proposal.manifest.is_searchable(&proposal.secondary_rows) {
                 let time;
-                (announcement, time) =
-                    (metadata.announce_change(&proposal.manifest, Some(&proposal.secondary_rows))).await?;
+                (announcement, time) = (metadata
+                    .announce_change(&proposal.manifest, Some(&proposal.secondary_rows)))
+                .await?;
                 proposal.manifest.created_at = proposal.manifest.created_at.max(time);
                 #[cfg(feature = "fault-injection")]
                 crate::faults::wait_while_set("pause_announced_change").await;

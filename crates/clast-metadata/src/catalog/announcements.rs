@@ -82,7 +82,7 @@ pub(super) fn remove_announcements(
 }
 
 /// Announces an upload or a correction of the key `name`.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct AnnounceChange {
     pub name: FileName,
     /// The gateway's clock before the announcement.
@@ -121,6 +121,9 @@ impl Command for AnnounceChange {
     fn apply(self, transaction: &mut Transaction, _: Profile) -> Outcome<AnnouncementId> {
         let key = compute_partition(&self.name);
         let mut partition = load_partition(transaction, &self.name)?;
+        if let Some(&(id, _)) = partition.entries.iter().find(|(_, change)| *change == self) {
+            return Ok(id);
+        }
         (partition.entries)
             .retain(|(_, change)| self.time.saturating_duration_since(change.time) <= MAX_AGE);
         partition.last_id.0 += 1;

@@ -88,8 +88,13 @@ async fn searches_report_a_change_from_its_announcement_to_its_publication() {
         assert_eq!(client.list_dated_changes().await.unwrap(), *changes);
         Vec::from_iter(changes.iter().map(|change| change.announcement))
     };
-    let rows = insert.secondary_rows.clone();
-    let announce_change = async || client.announce_change(name.clone(), &rows).await.unwrap();
+    let (manifest, rows) = (insert.manifest.clone(), insert.secondary_rows.clone());
+    let announce_change = async || {
+        client
+            .announce_change(&manifest, Some(&rows))
+            .await
+            .unwrap()
+    };
 
     let (cancelled_id, _) = announce_change().await;
     assert_eq!(list_announcements().await, [cancelled_id]);
@@ -98,8 +103,8 @@ async fn searches_report_a_change_from_its_announcement_to_its_publication() {
         .await)
         .unwrap();
     assert_eq!(list_announcements().await, []);
-    // The first of these stands for a duplicate.
-    announce_change().await;
+    // A writer that loses the race.
+    client.announce_change(&manifest, None).await.unwrap();
     let (id, time) = announce_change().await;
     insert.manifest.created_at = time;
     let refusal = client.reserve_announced_key(insert.clone(), None, cancelled_id);
