@@ -76,6 +76,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Popular files saturate single disks](popular-files.md)
 - [One cache for all gateways](shared-cache.md)
 - [CPU time against its limit](cpu-roofline.md)
+- [The passes over each byte of a read](read-passes.md)
 - [The disk cache](disk-cache.md)
 - [Overload and slow clients](overload.md)
 - [One fair queue](fair-queue.md)
