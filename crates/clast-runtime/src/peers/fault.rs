@@ -57,7 +57,7 @@ impl Fault {
         lag: Duration,
         now: Instant,
     ) -> Self {
-        let previous = previous.filter(|fault| now < fault.expiry_time + REPEAT_PERIOD);
+        let previous = previous.filter(|fault| fault.is_remembered(now));
         let repeat_count = previous.map_or(0, |fault| {
             (fault.repeat_count + u32::from(!fault.is_active(now))).min(MAX_REPEAT_COUNT)
         });
@@ -67,6 +67,11 @@ impl Fault {
             repeat_count,
             lag,
         }
+    }
+
+    /// Returns whether another observation would count as a repeat.
+    pub fn is_remembered(&self, now: Instant) -> bool {
+        now < self.expiry_time + REPEAT_PERIOD
     }
 
     pub fn is_active(&self, now: Instant) -> bool {

@@ -244,6 +244,11 @@ impl PeerHealth {
         (self.0.table.read().find_slow_lag(node, Instant::now())).is_some()
     }
 
+    /// Lists the nodes that a new volume should do without if it can, although they may not be slow.
+    pub fn list_lagging_nodes(&self) -> Vec<NodeId> {
+        self.0.table.read().list_lagging_nodes(Instant::now())
+    }
+
     /// Returns the time that `node` is expected to add to an append, if writes should avoid it.
     /// That is `Duration::MAX` if the append is expected to fail.
     pub fn estimate_write_lag(&self, node: &Node) -> Option<Duration> {

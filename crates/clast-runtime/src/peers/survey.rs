@@ -1,5 +1,6 @@
 //! The rules that concern whole sites: which nodes to probe, which sites are slow, and what status names.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use tokio::time::Instant;
 
 use super::disk::DiskKey;
 use super::fault::{Fault, Role};
+use super::link::LATE_LAG;
 use super::table::{HealthTable, NodeRecord, SLOW_DURATION, SLOW_LAG, find_active};
 
 /// The interval of surveys, and of the probes of a node with a recent late sample.
@@ -84,6 +86,30 @@ fn estimate_peak_lag(record: &NodeRecord, now: Instant) -> Duration {
 }
 
 impl HealthTable {
+    /// Lists the nodes with repeated late responses, or that were recently slow, up to the limit of
+    /// avoided nodes and with the highest lag first.
+    pub(super) fn list_lagging_nodes(&self, now: Instant) -> Vec<NodeId> {
+        let mut nodes = Vec::from_iter(self.nodes.iter().filter_map(|(&id, record)| {
+            let faults = [
+                record.slow_link.as_ref(),
+                record.failures.get(&Role::Holder),
+            ];
+            let lag = (faults.into_iter().flatten())
+                .filter(|fault| fault.is_remembered(now) && fault.lag != Duration::MAX)
+                .fold(estimate_peak_lag(record, now), |lag, fault| {
+                    lag.max(fault.lag)
+                });
+            (lag >= LATE_LAG).then_some((Reverse(lag), id))
+        }));
+        nodes.sort_unstable();
+        Vec::from_iter(
+            nodes
+                .into_iter()
+                .take(self.get_avoidance_limit())
+                .map(|(_, id)| id),
+        )
+    }
+
     /// Judges the sites, and returns the nodes that are due for a probe.
     pub(super) fn survey_nodes<'a>(
         &mut self,

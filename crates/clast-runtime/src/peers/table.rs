@@ -156,7 +156,7 @@ impl HealthTable {
         record
     }
 
-    fn get_avoidance_limit(&self) -> usize {
+    pub fn get_avoidance_limit(&self) -> usize {
         (self.node_count / NODES_PER_AVOIDED_NODE).max(self.tolerance + 1)
     }
 

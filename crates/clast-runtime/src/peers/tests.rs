@@ -368,6 +368,19 @@ fn first_responses_on_a_full_link_show_the_congestion_that_explains_a_silence() 
 }
 
 #[test]
+fn node_lags_after_two_late_appends_and_for_a_while_after_a_stall() {
+    let mut fixture = Fixture::new();
+    fixture.append_runs(|id| if id == 3 || id == 4 { 600 } else { 50 });
+    fixture.append_runs(|id| if id == 3 { 600 } else { 50 });
+    (fixture.table).record_failure(NodeId(5), Role::Holder, from_ms(3000), fixture.now);
+    let list_after =
+        |seconds: u64| (fixture.table).list_lagging_nodes(fixture.now + from_ms(1000 * seconds));
+    assert_eq!(list_after(0), [NodeId(5), NodeId(3)]);
+    assert_eq!(list_after(60), [NodeId(5)]);
+    assert_eq!(list_after(200), []);
+}
+
+#[test]
 fn site_is_not_slow_after_one_partition() {
     let mut fixture = Fixture::new();
     let nodes = Vec::from_iter((20..30).map(|id| fixture.get_node(id)));

@@ -392,9 +392,17 @@ impl Opener {
             false => view.count_node_volumes(node),
         };
         let rng = &mut rand::rng();
-        let placement =
-            place_spread_volume(layout, topology, is_usable, get_slot_count, preference, rng);
+        let mut place_without = |nodes: &HashSet<NodeId>| {
+            let is_usable = |node: &Node| is_usable(node) && !nodes.contains(&node.id);
+            place_spread_volume(layout, topology, is_usable, get_slot_count, preference, rng)
+        };
         let is_aligned = |holders: &Vec<_>| has_one_site_per_group(layout, topology, holders);
+        // Nodes that were avoided are the emptiest, so they would otherwise be in every new volume.
+        let lagging_nodes = HashSet::from_iter(self.policy.peer_health.list_lagging_nodes());
+        let mut placement = place_without(&lagging_nodes);
+        if !lagging_nodes.is_empty() && !placement.as_ref().is_ok_and(is_aligned) {
+            placement = place_without(&HashSet::new());
+        }
         // The first nodes to come up would otherwise get volumes with groups split across sites.
         if self.is_cluster_starting(view) && !placement.as_ref().is_ok_and(is_aligned) {
             return Err(OpenError::Starting);
