@@ -75,6 +75,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [Recoded reads](recoded-reads.md)
 - [Popular files saturate single disks](popular-files.md)
 - [One cache for all gateways](shared-cache.md)
+- [Reading from the site that has the bytes](site-reads.md)
+- [The Python package and its block sizes](python-package.md)
 - [CPU time against its limit](cpu-roofline.md)
 - [The passes over each byte of a read](read-passes.md)
 - [The disk cache](disk-cache.md)
@@ -96,6 +98,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Agreement with libmseed](libmseed-agreement.md)
 - [Which buckets the FDSN services serve](served-buckets.md)
 - [Withdrawal, supersession and past answers](corrections.md)
+- [Corrections in S3 reads](correction-notices.md)
 - [Availability and wide searches at ten years](availability-trees.md)
 - [A minute of 1,000 stations from cold disks](cold-minute.md)
 - [Manifests from followers](follower-reads.md)
