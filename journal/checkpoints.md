@@ -43,3 +43,6 @@ A command for many manifests was planned, and not built. With 1,024 single comma
 - **A current survivor gains nothing.** Every copy of its shard is restored again. Checkpoints could record the shard's position, and be skipped if the survivor has passed it and had no pending key.
 - **All availability trees are built again.** The lost shard was the home of 1/32 of the stations, for which every shard must queue its rows again; they are ordered by name, so that is 1/32 of the work.
   The other trees stay valid only if the shard has regained every file, which a recovery without losses shows. Its rows must then be queued with versions above the lost ones.
+  That is not enough: a row that a rebuilt index has replaced stays in its tree if the lost queue had its deletion, so each home shard would also have to count the rows that are sent again.
+  It was not built. The lost shard must still send and receive a shard's worth of rows, so the time without trees would stay; only the other shards' CPU time would fall. With 8 times the archive and the same shard,
+  the recovery took 1.4 times the CPU time, and the trees 9 times.

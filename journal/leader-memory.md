@@ -45,3 +45,15 @@ This was not the cause, but reading the code showed three holders of old snapsho
 | A replica that cannot apply entries, but stores the log | It renews its view after each batch |
 
 The top level of each table's index and filter [still grows with the files](memory-per-file.md).
+
+## Beyond 657,000 files
+
+The same command ran once on `ae64a39d`, to 871,000 files, with a load average of 200. The file count was read only three times.
+
+| | Early | 786,000 files | 871,000, after a stall of the machine and elections |
+|---|---|---|---|
+| The shard's first leader | 150 MiB, 31 threads | 244 MiB, 61 threads | 200 MiB, 50 threads; its successor 204 MiB |
+| Followers | 111 to 120 MiB, 18 or 19 threads | 126 to 143 MiB, 20 to 27 threads | 129 to 190 MiB |
+| The first leader of `cluster` | 124 MiB, 23 threads | 147 MiB, 29 threads | 283 MiB, 56 threads; 305 MiB at most |
+
+The memory still follows the threads and not the files, and it falls when they exit. Queries have at most 24; the others wait for the disk, and have only the runtime's limit.
