@@ -2,15 +2,15 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use clast_authority::Authority;
 use clast_metadata::{MetadataClient, MetadataError, NodeRegistration, create_machines};
 use clast_planner::{Disk, NodeId};
 use clast_protocol::{
     BeginTransfer, DirectoryReport, FindSlotHeaders, FinishTransfer, ListSlotHeaders, ListSlots,
-    NodeReport, OpenSlot, Probe, RepairTraffic, SlotError,
+    NodeReport, OpenSlot, Probe, RepairTraffic, SlotError, SlotHeader,
 };
 use clast_raft::{HostConfig, RaftClient, RaftHost, Timing};
 use clast_rpc::{Client, Lane, Method, Payload, Role, Router, TransportConfig};
@@ -44,10 +44,14 @@ impl Method for SetFailure {
     type Error = ();
 }
 
+/// The slot files that a node claims to have.
+pub type SlotHeaders = Arc<OnceLock<Vec<SlotHeader>>>;
+
 pub struct Node {
     pub id: NodeId,
     pub name: String,
     pub host: RaftHost,
+    pub slot_headers: SlotHeaders,
     directory: PathBuf,
 }
 
@@ -98,7 +102,8 @@ impl Cluster {
                 };
                 let mut machines = create_machines(PROFILE);
                 machines.catalog = Arc::new(BatchingMachine(machines.catalog));
-                let (rpc, mut router) = (Client::new(&bundle, transport), build_router());
+                let (rpc, slot_headers) = (Client::new(&bundle, transport), SlotHeaders::default());
+                let mut router = build_router(slot_headers.clone());
                 let host = RaftHost::start(config, &bundle, rpc, machines, &mut router).await?;
                 tokio::spawn(clast_rpc::serve(
                     listener,
@@ -120,6 +125,7 @@ impl Cluster {
                     id,
                     name,
                     host,
+                    slot_headers,
                     directory,
                 })
             });
@@ -166,7 +172,7 @@ impl Cluster {
     }
 }
 
-fn build_router() -> Router {
+fn build_router(slot_headers: SlotHeaders) -> Router {
     let mut router = Router::new();
     let has_failed = Arc::new(AtomicBool::new(false));
     router.register({
@@ -204,7 +210,10 @@ fn build_router() -> Router {
     });
     router.register(|_, ListSlots, _| async { Ok((Vec::new(), Payload::empty())) });
     router.register(|_, _: OpenSlot, _| async { Ok(((), Payload::empty())) });
-    router.register(|_, ListSlotHeaders, _| async { Ok((Vec::new(), Payload::empty())) });
+    router.register(move |_, ListSlotHeaders, _| {
+        let headers = slot_headers.get().cloned().unwrap_or_default();
+        async { Ok((headers, Payload::empty())) }
+    });
     router.register(|_, _: FindSlotHeaders, _| async { Ok((Vec::new(), Payload::empty())) });
     router.register(|_, _: BeginTransfer, _| async { Ok(((), Payload::empty())) });
     router.register(|_, _: FinishTransfer, _| async { Ok(((), Payload::empty())) });

@@ -3,6 +3,7 @@
 //! All data is released, so a transfer consists only of its plan, its certification and its commands.
 //! That is the highest rate at which gateways can send those.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,8 +11,9 @@ use anyhow::{Context, ensure};
 use clast_codec::LayoutKind;
 use clast_gateway::status::StartupMonitor;
 use clast_gateway::{Gateway, GatewayConfig, UnregisteredGateway};
-use clast_metadata::ClusterWatcher;
-use clast_planner::Membership;
+use clast_metadata::{ClusterView, ClusterWatcher};
+use clast_planner::{Membership, NodeId};
+use clast_protocol::SlotHeader;
 use clast_raft::GroupId;
 use clast_rpc::{Client, Payload, Role, TransportConfig};
 use clast_runtime::cluster::get_peer;
@@ -31,6 +33,26 @@ const EVENT_NODE_COUNT: usize = 20;
 /// Longer than the first scans of a gateway, and than the time for which it defers rebalancing.
 const IDLE_DURATION: Duration = Duration::from_secs(20);
 const EVENT_DURATION: Duration = Duration::from_secs(20);
+
+/// Has each node list its slots. Otherwise the gateways suspect the metadata, and start no transfer.
+fn set_slot_headers(cluster: &Cluster, view: &ClusterView) {
+    let mut headers = HashMap::<NodeId, Vec<SlotHeader>>::new();
+    for volume in view.volumes() {
+        for (index, slot) in volume.iter_slots() {
+            headers.entry(slot.node).or_default().push(SlotHeader {
+                slot_file: volume.get_slot_file(index),
+                length: volume.committed_length,
+                write_epoch: volume.current_write_epoch(),
+                was_opened: false,
+                marks_unfinished_transfer: true,
+                layout: volume.layout,
+            });
+        }
+    }
+    for node in &cluster.nodes {
+        (node.slot_headers).get_or_init(|| headers.remove(&node.id).unwrap_or_default());
+    }
+}
 
 async fn start_gateway(cluster: &Cluster, index: usize) -> anyhow::Result<Arc<Gateway>> {
     let (name, site) = (format!("gateway-{index}"), format!("site-{index}"));
@@ -136,11 +158,13 @@ pub async fn measure_transfers(options: &Options) -> anyhow::Result<()> {
     };
     load_volumes(&cluster, options.volumes, shape).await?;
     println!("{} volumes, {} nodes", options.volumes, cluster.nodes.len());
+    let watcher = ClusterWatcher::start(client.clone()).await?;
+    set_slot_headers(&cluster, &watcher.get_view());
     let starts = (0..GATEWAY_COUNT).map(|index| start_gateway(&cluster, index));
     let observer = Observer {
         cluster: &cluster,
         gateways: &try_join_all(starts).await?,
-        watcher: ClusterWatcher::start(client.clone()).await?,
+        watcher,
     };
     let list_nodes = |site_index: usize| {
         let end = (site_index + 1) * options.nodes_per_site as usize;
