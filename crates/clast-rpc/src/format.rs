@@ -91,8 +91,6 @@ impl FormatVersion {
     pub const SHARED_LATENCIES: Self = Self(30);
     /// The `cluster` group lists the latest corrections, and a manifest lookup returns the key's status.
     pub const CORRECTION_NOTICES: Self = Self(31);
-    /// The hops of a recode chain exchange padding between sites.
-    pub const WARM_LINKS: Self = Self(32);
     /// Objects and uploads with a stated time range, and the search for them.
     pub const TIME_RANGES: Self = Self(32);
     /// The quotas of buckets, and the sizes of their open uploads.
@@ -103,13 +101,15 @@ impl FormatVersion {
     pub const NODE_COUNTS: Self = Self(34);
     /// A change is announced before it gets its time, and searches return the pending changes.
     pub const ANNOUNCEMENTS: Self = Self(34);
+    /// The hops of a recode chain exchange padding between sites.
+    pub const WARM_LINKS: Self = Self(35);
 
     /// The oldest version in which a cluster runs. A peer that does not support it is refused, so a
     /// gateway activates it without asking. Earlier versions remain only in stored data and logs.
     pub const OLDEST_RUNNING: Self = Self::V18;
     /// The highest version that this program supports. A capability above it is unfinished, and no
     /// cluster can activate it.
-    pub const LATEST: Self = Self::ANNOUNCEMENTS;
+    pub const LATEST: Self = Self::WARM_LINKS;
 }
 
 impl fmt::Display for FormatVersion {
