@@ -24,8 +24,12 @@ The CPU rows are nine runs of 2.5 s with 128 readers, 60 nodes, 2 gateways witho
 
 The disk alone needs 4.8 ms more for a run of depth 16. The p99 of 371 ms was spent on a link, and was not examined.
 
-`run_testbed.py main --rate 800`, in real time, **passed one of two runs**, both with the processors 70% busy and 18 CPU ms per read.
-One had a p99 of 146 ms and no refusal. The other had 330 ms, and refused 77 reads, or 0.16%.
+`run_testbed.py main --rate 800`, in real time, **passed two of five runs**. The processors were 67 to 71% busy, at 18 CPU ms per read, except in the run with steal time. The causes of the other two failures were not examined.
+
+| Build | p99, ms | Refused reads | Steal time | Result |
+|---|---|---|---|---|
+| `c77d33e7` | 330; 146 | 77; 0 | 1%; 0% | Failed; passed |
+| `5fa56c6f`, with the fair queue | 3,834; 440; 185 | 64; 0; 0 | 12%; 1%; 0% | Failed; failed; passed |
 
 `compare.py tls tls-64kib tls-site-down read-4mib read-64kib --seconds 3` ran once on the same VM, from the page cache, with MinIO from conda-forge:
 
