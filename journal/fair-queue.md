@@ -43,7 +43,7 @@ A fair order helps only if requests wait in the gateway. So two windows limit th
 | Of one caller, while light ones read | Twice the lowest mean latency of the nodes, and 2 ms of waiting for a thread | A read takes the longest of its runs. Cache hits show no latency of the nodes |
 
 One window with the tighter target would have capped 300 equal callers at that latency too. The lowest latency is learned, because no model covers disks, links and TCP alike. If a caller has been held
-below 32 MiB for 30 s, it is learned again.
+below 32 MiB for 10 s, it is learned again.
 
 ### Restarts
 

@@ -7,12 +7,17 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 /// The replaced connections that may still be open, as for the end of a response.
 pub(crate) const MAX_REPLACED_COUNT: usize = 128;
+/// How long a new connection waits for one of those to close.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The connections that one endpoint serves.
 pub(crate) struct ConnectionLimit {
@@ -78,6 +83,30 @@ impl ConnectionLimit {
     pub(crate) fn new(max_count: usize) -> Arc<Self> {
         let table = Mutex::default();
         Arc::new(Self { max_count, table })
+    }
+
+    /// Repeats [`Self::try_admit_connection`] while too many replaced connections are open. A caller that
+    /// reconnects after each replacement keeps their number at the limit.
+    pub(crate) async fn wait_for_admission(
+        self: &Arc<Self>,
+        caller: &Arc<str>,
+        closure: &CancellationToken,
+    ) -> Option<ConnectionPermit> {
+        let deadline = Instant::now() + REPLACEMENT_TIMEOUT;
+        loop {
+            let permit = self.try_admit_connection(caller, closure.clone());
+            if permit.is_some()
+                || Instant::now() >= deadline
+                || self
+                    .table
+                    .lock()
+                    .find_replaceable_connection(caller)
+                    .is_none()
+            {
+                return permit;
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
     }
 
     /// Admits a connection of `caller`. `closure` is cancelled if another one replaces it.
@@ -219,8 +248,8 @@ mod tests {
         assert_eq!(wait.await, None);
     }
 
-    #[test]
-    fn replaced_connections_that_stay_open_are_limited() {
+    #[tokio::test(start_paused = true)]
+    async fn replaced_connections_that_stay_open_are_limited() {
         let limit = ConnectionLimit::new(4 * MAX_REPLACED_COUNT);
         let admit_connection = |host: u8| {
             limit.try_admit_connection(&host.to_string().into(), CancellationToken::new())
@@ -230,7 +259,15 @@ mod tests {
         let other_permits = admit_all(2);
         assert_eq!(other_permits.len(), MAX_REPLACED_COUNT);
         permits.remove(0);
-        assert_eq!(admit_all(2).len(), 1);
+        let admitted = admit_all(2);
+        assert_eq!(admitted.len(), 1);
+
+        let (caller, closure) = ("3".into(), CancellationToken::new());
+        assert!(limit.wait_for_admission(&caller, &closure).await.is_none());
+        let mut wait = std::pin::pin!(limit.wait_for_admission(&caller, &closure));
+        assert!(futures::poll!(&mut wait).is_pending());
+        permits.remove(0);
+        assert!(wait.await.is_some());
     }
 
     #[test]

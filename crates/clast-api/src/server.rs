@@ -84,7 +84,7 @@ impl HttpServer {
             // A child token has its own lock, which every poll of the connection takes.
             let shutdown = shutdown.child_token();
             let peer_name = AnonymousCaller::from_address(peer);
-            let connection = Connection {
+            let mut connection = Connection {
                 server: self.clone(),
                 endpoint,
                 service_permit: (limit.try_admit_connection(&peer_name.0, shutdown.clone()))
@@ -92,8 +92,13 @@ impl HttpServer {
                 peer_name,
                 shutdown,
             };
-            let abort = abort.child_token();
+            let (abort, limit) = (abort.child_token(), limit.clone());
             connections.spawn(async move {
+                if connection.service_permit.is_none() {
+                    let wait =
+                        limit.wait_for_admission(&connection.peer_name.0, &connection.shutdown);
+                    connection.service_permit = wait.await.map(Arc::new);
+                }
                 let service = abort.run_until_cancelled(connection.serve_stream(stream, peer));
                 if let Some(Err(error)) = service.await {
                     tracing::debug!(%error, "an HTTP connection failed");

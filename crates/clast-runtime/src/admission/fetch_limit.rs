@@ -30,7 +30,7 @@ const MIN_WINDOW: usize = 64 << 20;
 const MIN_WINDOW_DURATION: Duration = Duration::from_millis(600);
 /// The time constant of that throughput.
 const THROUGHPUT_LIFETIME: Duration = Duration::from_secs(3);
-pub(super) const MIN_SHARE: usize = 8 << 20;
+const MIN_SHARE: usize = 16 << 20;
 /// Added in each round, which makes the windows of gateways with one bottleneck converge.
 const WINDOW_INCREMENT: usize = 2 << 20;
 /// A window may exceed its peak use by this factor.
@@ -44,7 +44,7 @@ const MAX_ROUND_DURATION: Duration = Duration::from_secs(1);
 /// If a share below this has not met the latency target for [`BASELINE_TIMEOUT`], the latency has
 /// another cause than the caller.
 const SMALL_SHARE: usize = 32 << 20;
-const BASELINE_TIMEOUT: Duration = Duration::from_secs(30);
+const BASELINE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The means of a gateway's recent requests to nodes. They are zero if there were none.
 #[derive(Clone, Copy, Debug, Default)]

@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 pub use self::fetch_limit::NodeLoad;
-use self::fetch_limit::{FetchLimit, FinishedFetch, INITIAL_WINDOW, MIN_SHARE};
+use self::fetch_limit::{FetchLimit, FinishedFetch, INITIAL_WINDOW};
 use self::queue::{FairQueue, Ticket, WaiterKind};
 pub use self::resource::{Demand, Limit, Resource};
 
@@ -101,7 +101,7 @@ impl Admission {
     pub fn get_max_fetch_length(&self) -> usize {
         match self.get_limit(Resource::Fetches).bytes_per_caller {
             INITIAL_WINDOW.. => usize::MAX,
-            byte_count => (byte_count / 2).max(MIN_SHARE),
+            byte_count => byte_count / 2,
         }
     }
 

@@ -244,6 +244,6 @@ async fn latency_of_another_cause_limits_a_caller_only_for_a_while() {
         cluster.offer_reads("busy", 80, 60),
         cluster.offer_reads("light", 1, 60)
     );
-    assert!(latencies[80 * 20..80 * 25].contains(&None));
-    assert!(!latencies[80 * 50..].contains(&None));
+    assert!(latencies[80 * 5..80 * 10].contains(&None));
+    assert!(!latencies[80 * 30..].contains(&None));
 }
