@@ -73,7 +73,7 @@ def test_error_quotes_a_bounded_part_of_the_request(archive):
 
 
 def test_incomplete_request_bodies_are_charged(archive):
-    """Each counts as 4 MiB, and the requests of one caller may hold 192 MiB."""
+    """Each counts as 4 MiB, and the requests of one caller may hold 288 MiB."""
     url = urlsplit(archive.query_url)
     with ExitStack() as stack:
         sockets = []

@@ -13,6 +13,8 @@ use crate::{WaveformError, Waveforms};
 
 /// What a query holds while it waits. It covers the start of its body.
 const REQUEST_BYTES: usize = 32 << 10;
+/// What it holds until its request is parsed, because that cannot wait for more.
+const PARSING_BYTES: usize = 1 << 20;
 /// A query that runs holds at least this much, which limits their number.
 const BASE_BYTES: usize = 1 << 20;
 const MAX_SMALL_BYTES: usize = 8 << 20;
@@ -42,6 +44,8 @@ pub struct QueryPermit {
 struct QueryMemory {
     /// Held until the query ends, even while it is queued.
     request_permits: Vec<Permit>,
+    /// The unused bytes of the first of them.
+    spare_request_bytes: usize,
     /// They cover `used_bytes`.
     permits: Vec<Permit>,
     used_bytes: usize,
@@ -64,13 +68,14 @@ fn select_pool(byte_count: usize) -> Resource {
 impl QueryPermit {
     async fn admit(admission: &Admission, caller: &str) -> Result<Self, WaveformError> {
         let access_key = Arc::from(caller);
-        let demand = Demand::new(Resource::QueryRequests, REQUEST_BYTES);
+        let demand = Demand::new(Resource::QueryRequests, PARSING_BYTES);
         let permit = admission.admit_request(&access_key, demand).await;
         Ok(Self {
             admission: admission.clone(),
             access_key,
             memory: Mutex::new(QueryMemory {
                 request_permits: vec![permit.ok_or(WaveformError::Overloaded)?],
+                spare_request_bytes: PARSING_BYTES - REQUEST_BYTES,
                 ..Default::default()
             }),
         })
@@ -78,11 +83,21 @@ impl QueryPermit {
 
     /// Accounts for `byte_count` bytes of the request, until the query ends.
     pub fn reserve_request(&self, byte_count: usize) -> Result<(), WaveformError> {
-        let demand = Demand::new(Resource::QueryRequests, byte_count);
-        let permit = self.admission.try_admit_growth(&self.access_key, demand);
-        let permit = permit.ok_or(WaveformError::Overloaded)?;
-        self.memory.lock().request_permits.push(permit);
+        let mut memory = self.memory.lock();
+        if let Some(missing_bytes @ 1..) = byte_count.checked_sub(memory.spare_request_bytes) {
+            let demand = Demand::new(Resource::QueryRequests, missing_bytes);
+            let permit = self.admission.try_admit_growth(&self.access_key, demand);
+            (memory.request_permits).push(permit.ok_or(WaveformError::Overloaded)?);
+        }
+        memory.spare_request_bytes = memory.spare_request_bytes.saturating_sub(byte_count);
         Ok(())
+    }
+
+    /// Releases what the parsed request has not needed.
+    pub(crate) fn shrink_request(&self) {
+        let mut memory = self.memory.lock();
+        let spare_bytes = std::mem::take(&mut memory.spare_request_bytes);
+        memory.request_permits[0].release_bytes(spare_bytes);
     }
 
     /// Queues for memory and runs `plan_query`, and again for more whenever [`Self::reserve_memory`] fails
@@ -224,6 +239,8 @@ mod tests {
         let admission = Admission::new(Default::default());
         let run_query = async |caller: String, is_narrow| {
             let permit = QueryPermit::admit(&admission, &caller).await?;
+            permit.reserve_request(24 << 10)?;
+            permit.shrink_request();
             let result = permit.run_with_memory(is_narrow, || async { Ok(()) }).await;
             tokio::time::sleep(Duration::from_secs(1)).await;
             result
@@ -239,6 +256,20 @@ mod tests {
         };
         let results = tokio::join!(wide_queries, narrow_query);
         assert!(matches!(results, (Ok(_), Ok(Ok(())))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_beyond_their_pool_wait_instead_of_failing_to_grow() {
+        let admission = Admission::new(Default::default());
+        let run_query = async |_| {
+            let permit = QueryPermit::admit(&admission, "key").await?;
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            permit.reserve_request(PARSING_BYTES / 2)?;
+            permit.shrink_request();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            Ok::<_, WaveformError>(())
+        };
+        try_join_all((0..5000).map(run_query)).await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]

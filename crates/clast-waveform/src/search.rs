@@ -75,6 +75,7 @@ impl Search {
         quality_codes: String,
     ) -> Result<Self, WaveformError> {
         permit.reserve_request(compute_memory_size(&selectors))?;
+        permit.shrink_request();
         // A shard needs fewer seeks in the order of its rows.
         selectors.sort_unstable();
         Ok(Self {

@@ -75,8 +75,8 @@ impl Admission {
                 bytes_per_caller: memory.write_data,
             },
             Resource::Listings => Limit::new(128 << 20),
-            Resource::QueryRequests => Limit::new(256 << 20),
-            Resource::SmallQueries => Limit::new(768 << 20),
+            Resource::QueryRequests => Limit::new(384 << 20),
+            Resource::SmallQueries => Limit::new(640 << 20),
             Resource::LargeQueries => Limit::new(1536 << 20),
         });
         let queue = FairQueue::new(limits);
