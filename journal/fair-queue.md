@@ -50,3 +50,36 @@ below 32 MiB for 10 s, it is learned again.
 No header can help at a closed port. With a socket unit, the address would be configured twice, and `systemctl stop` would leave the port open. So the gateway binds it, and passes it to systemd's file descriptor store.
 Connections then wait for up to the 30 s of the old process's drain, or for as long as the gateway cannot start. A proxy does better with a closed port, so a gateway with `trusted_proxies` stores nothing.
 The test plays systemd's part of the protocol. It was not run under systemd itself.
+
+## Measurements
+
+All runs used release builds without LTO, on a 32-core machine with a load average of 150 to 450 from other work. **The testbed rejected every run with slowed clocks, because threads waited too long for a processor.**
+So the counts of failures are meaningful, and latencies and rates are pessimistic. Each row is one run. The build is `47a0951c`, without the changes of the read path just before it, unless the row says otherwise.
+
+| Run | Result |
+|---|---|
+| The testers' script with 100 downloads, on 2 cores | All finished, in 53 s |
+| Their script with 80 slow queries | Three further queries of the same address took 0.2 to 1.0 s |
+| `crowd --data-gibibytes 0.5 --stations 300`, real time | All 5,000 callers succeeded within 29 s, and again from one address. They fetched 0.92 times as much as one query per gateway. At most 1,186 MiB per gateway. Beside 200 stalled downloads, a query took 149 ms |
+| The same with one gateway and 12 nodes | **280 and 1,347 failed**, see below. The fetches were those of one query |
+| `greedy` on `ae64a39d`, clocks slowed 4 times | Light median of 77 ms when idle, and 1,423 ms beside the greedy key. 89 of 300 failed at 8,500 connections |
+| `greedy` with one gateway and 12 nodes, slowed 5 times | 69 and 176 ms. But the greedy key fell from 138 to **23 reads/s**, and **57 of 240 light reads failed** at 8,500 connections, see below |
+| `main --tenth --rate 1200 --seconds 15`, slowed 14 times | No refusal, but a **p99 of 408 ms**. 733 of the 836 late reads were in the first six seconds, in which threads waited 0.4 to 1.7 ms per timeslice |
+| `overload-links --data-gibibytes 2 --seconds 15`, slowed 3 times | **77 reads/s** of the 88 needed, and **recovery after 9 s**. The closed loop had 57, so the overload was only 1.6 times the links' capacity |
+
+## What failed
+
+| First version | Effect | Change |
+|---|---|---|
+| The gateway's window could shrink to 8 MiB | Processor waits and retransmissions raise the delay too, and no window lowers that. `main` had 355 refusals with its disks 72% busy, and `overload-links` 46 reads/s | It keeps 64 MiB, and 0.6 s of the recent throughput |
+| A full step up in each round | By reasoning, the next round sees only a part of it, and steps again | The square root of the ratio |
+| A light caller had no fetch in flight | One with 10 reads/s never counted as light, and waited 490 ms in the test's model | Up to 16 MiB |
+| A wait of 1 s behind any 32 waiters | By calculation, it refuses 25 reads/s offered to a gateway that serves 20 for a while, as on machines with steal time | Only above 1.5 times the admissions |
+| A caller's window could stay at 8 MiB for 30 s | The 23 reads/s above | 16 MiB and 10 s. **Not measured again** |
+| A connection was refused while 128 replaced ones were open | A greedy key that reconnects at once keeps that many open. This is inferred from the code and the message of the 57 failures | It waits up to 2 s. **Only a unit test covers it** |
+| A query was admitted with 32 KiB, and then grew by its lines | Admitted queries filled the pool, and failed to grow | 1 MiB until it is parsed. **Only a unit test covers it** |
+
+## Open
+
+- Slow downloads of several callers can fill the pool of large queries, with 128 of them. Queries of up to 8 MiB still pass.
+- A gateway without light callers keeps the disks' queues at 200 ms, which the light callers of other gateways wait in too.
