@@ -46,7 +46,7 @@ The phases without a change fell by about 30%, which is the effect of the machin
 
 ## Where the rate is the limit
 
-`transfers --disks-per-node 2 --data-gibibytes 25 --node-buffer-pool 32MiB --set-options='--node-repair-rate 32MiB' --time-dilation 2`, on 84 nodes. The testbed rejected all columns but one for waits of 0.3 to 1.9 ms for a processor.
+`transfers --disks-per-node 2 --data-gibibytes 25 --node-buffer-pool 32MiB --set-options='--node-repair-rate 32MiB' --time-dilation 2`, on 84 nodes. The testbed rejected all columns but one for waits of 0.3 to 2.3 ms for a processor.
 
 | | Join of 3 nodes | A disk | A node | 3 nodes | Drain of 3 nodes | All at once |
 |---|---|---|---|---|---|---|
@@ -58,12 +58,31 @@ The phases without a change fell by about 30%, which is the effect of the machin
 | ... a chain within the site; across sites | 942 | 280 | 563 | 447; 2,054 | 400 | 517; 1,600 |
 | ... the audit | 641 | 146 | 312 | 306 | 271 | 314 |
 | ... all other phases | 334 | 250 | 258 | 274 | 246 | 262 |
+| After, with `--nodes 120`, where a fifth is 4 nodes: MB; s; limit, s | 959; 8.4; 7.1 | 221; 5.5; 2.4 | 439; 12.8; 5.0 | 1,296; 21.7; 12.3 | 1,386; 13.9; 10.3 | 4,882; 28.7; 12.7 |
+| ... share of the limit; time of the last 10% | 85%; 18% | **44%**; 0% | **39%**; 0% | **57%**; 8% | 74%; 16% | **44%**; 8% |
 
 A first span with sources took 4 s of one node's rate for a third of a slot, and the rest then queued again. A chain is now linear from the start if its sources would shorten the span. That should explain the three repairs, although
 the disk had half as much data in "after". **The join's gain is not from a change:** "before" had 2 GB of unrelated moves in the same volumes. The limit ignores a node's burst of 1 s and that its last span is not waited for, which flatters short events.
 
+## Many volumes
+
+`cargo bench --bench metadata -- --transfers --volumes 7000 --nodes-per-site 60 --shards 1 --voters 3`, as a debug build: 360 nodes with 6,840 disks, three gateways and no repair delay. All data is released, so transfers send
+commands as fast as they can. **140,000 volumes were not measured:** loading them took 27 minutes, and 600 nodes need more than the machine's 20,000 file descriptors.
+
+| 20 nodes | First commit after | Slots/s | Certification, of a transfer's time | Another command: median; p99 |
+|---|---|---|---|---|
+| Are filled | 0.2 s | 54 | 9% | 28; 111 ms |
+| Are drained | 0.4 s | 116 | 27% | 23; 83 ms |
+| Die | **20.3 s** | 231 | 0% | **1.4; 3.9 s** |
+
+No command failed. After the deaths, each gateway starts 256 volumes at once, and only that bounds its commands. Whether the 20 s are their plans, the detection or an election was not examined. A smaller limit on the volumes that
+are being planned or begun is the next thing to try.
+
 ## What stands in the way
 
+- **A helper in every volume.** On 120 nodes, the node's 439 MB took 12.8 s, and one node needs 13.1 s to send that much. The limit spreads the work over the whole site, but a single loss has fixed helpers, and the node had about six full slots.
+  Cross groups could relieve such a helper, for five rows between sites.
+- **Beside 1,200 reads/s at a tenth**, repair ran at 33 MB/s with a read p99 of 163 ms. Permits took 1.6 s and chains 1.0 to 1.3 s, because the site's 8 disks are the limit. The full size was not run after these changes.
 - **All at once.** The scenario has 14 volumes with data, each of which lacks a slot, and a volume under repair is not moved. The last repair ended at 33 s in "before", and the join and the drain mostly followed it.
 - **Where the disks are the limit**, nothing was changed or [measured again](repair-admission.md#where-the-disks-are-the-limit). A batch takes 21 ms and its seek 8, so a busy disk gives 72% of the limit. The audit of a slot of 69 MiB follows its only span, which leaves a
   single slot about 44% (calculated). `transfers` beside reads was not run.
