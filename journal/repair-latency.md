@@ -66,16 +66,19 @@ the disk had half as much data in "after". **The join's gain is not from a chang
 
 ## Many volumes
 
-`cargo bench --bench metadata -- --transfers --volumes 7000 --nodes-per-site 60 --shards 1 --voters 3`, as a debug build: 360 nodes with 6,840 disks, three gateways and no repair delay. All data is released, so transfers send
+`cargo bench --bench metadata -- --transfers --volumes N --nodes-per-site 60 --shards 1 --voters 3`, as a debug build: 360 nodes with 6,840 disks, three gateways and no repair delay. All data is released, so transfers send
 commands as fast as they can. **140,000 volumes were not measured:** loading them took 27 minutes, and 600 nodes need more than the machine's 20,000 file descriptors.
 
-| 20 nodes | First commit after | Slots/s | Certification, of a transfer's time | Another command: median; p99 |
-|---|---|---|---|---|
-| Are filled | 0.2 s | 54 | 9% | 28; 111 ms |
-| Are drained | 0.4 s | 116 | 27% | 23; 83 ms |
-| Die | **20.3 s** | 231 | 0% | **1.4; 3.9 s** |
+| 20 nodes | Volumes | First commit after | Slots/s | Certification, of a transfer's time | Another command: median; p99 |
+|---|---|---|---|---|---|
+| Are filled | 7,000 | 0.2 s | 54 | 9% | 28; 111 ms |
+| | 56,000 | 0.04 s | 138 | 12% | 10; 33 ms |
+| Are drained | 7,000 | 0.4 s | 116 | 27% | 23; 83 ms |
+| | 56,000 | 0.7 s | 276 | 36% | 7; 26 ms |
+| Die | 7,000 | **20.3 s** | 231 | 0% | **1.4; 3.9 s** |
+| | 56,000 | 3.2 s | 1,130 | 0% | 4 ms; **1.4 s** |
 
-No command failed. After the deaths, each gateway starts 256 volumes at once, and only that bounds its commands. Whether the 20 s are their plans, the detection or an election was not examined. A smaller limit on the volumes that
+No command failed. After the deaths, each gateway starts 256 volumes at once, and only that bounds its commands. The smaller run was slower throughout, so the busy machine affected it more. Whether its 20 s are their plans, the detection or an election was not examined. A smaller limit on the volumes that
 are being planned or begun is the next thing to try.
 
 ## What stands in the way
