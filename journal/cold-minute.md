@@ -25,8 +25,9 @@ disk were in different slot files, and each was a seek. A query now sorts the re
 |---|---|---|---|
 | Before, with clocks slowed 6 times: first; repeated | 3,867; 4,473 | 37 s; 42 s | 54% |
 | Sorted, as a test build with clocks slowed 8 times | 399; 202 | 6.2 s; 3.0 s | 6% |
+| ... and with one admission queue instead of the limit above, slowed 16 times | 256; 308 | 3.6 s; 4.5 s | 37% |
 
-That is 0.1 s for each of 60 disks. The gain needs files that are near each other: reads that are scattered over many volumes cost as before. Files of 50 MB at 51 kB/s were not measured.
+The first two runs took 2.3 to 3.0 s on an overloaded machine. The last took **0.44 s**, and 0.50 s when repeated, and passed the testbed's checks of the processors. The two changes were not timed apart. The gain needs files that are near each other: reads that are scattered over many volumes cost as before. Files of 50 MB at 51 kB/s were not measured.
 
 ## The traffic between sites
 

@@ -67,6 +67,7 @@ The first starts a confirmation of the leadership, and the second had to wait fo
 Letting two confirmations overlap gained nothing (the last two runs above have that), because openraft keeps one heartbeat in flight for each follower.
 Where confirmations take over 10 ms, an idle leader now waits 2 ms for further reads before it starts one. In one run on a busy machine, the medians of the first five rows became **179, 109**, 288, 175 and 143 ms.
 Concurrent queries thus remain 10 to 15 ms slower, probably because each also waits for its gateway's previous listing. The listing and the wait have since been [removed](late-publication-backdates-change.md#the-last-three-gaps).
+One run with 0.3 GiB and clocks slowed 8 times then gave 109, 108, 186, 189 and 126 ms for those rows. It has no matching run of `3f7d973d`, so the fourth row is not shown to have recovered.
 
 ## Appends
 
