@@ -63,8 +63,10 @@ So the counts of failures are meaningful, and latencies and rates are pessimisti
 | `crowd --data-gibibytes 0.5 --stations 300`, real time | All 5,000 callers succeeded within 29 s, and again from one address. They fetched 0.92 times as much as one query per gateway. At most 1,186 MiB per gateway. Beside 200 stalled downloads, a query took 149 ms |
 | The same with one gateway and 12 nodes | **280 and 1,347 failed**, see below. The fetches were those of one query |
 | `greedy` on `ae64a39d`, clocks slowed 4 times | Light median of 77 ms when idle, and 1,423 ms beside the greedy key. 89 of 300 failed at 8,500 connections |
-| `greedy` with one gateway and 12 nodes, slowed 5 times | 69 and 176 ms. But the greedy key fell from 138 to **23 reads/s**, and **57 of 240 light reads failed** at 8,500 connections, see below |
+| `greedy --seconds 8 --data-gibibytes 3`, slowed 8 times | 83 and 116 ms, while the greedy key got 1,034 reads/s. At 8,500 connections 91 ms, and **1 of 240 failed**, see below |
+| The same with one gateway and 12 nodes, slowed 5 times | 69 and 176 ms. But the greedy key fell from 138 to **23 reads/s**, and **57 of 240 light reads failed** at 8,500 connections, see below |
 | `main --tenth --rate 1200 --seconds 15`, slowed 14 times | No refusal, but a **p99 of 408 ms**. 733 of the 836 late reads were in the first six seconds, in which threads waited 0.4 to 1.7 ms per timeslice |
+| The same, slowed 16 times | No refusal, but a **p99 of 1,434 ms**, again in the seconds with such waits. The fetches alone, which exclude the queue, had a p99 of 1,385 ms, and of 417 ms in the first run |
 | `overload-links --data-gibibytes 2 --seconds 15`, slowed 3 times | **77 reads/s** of the 88 needed, and **recovery after 9 s**. The closed loop had 57, so the overload was only 1.6 times the links' capacity |
 
 ## What failed
@@ -76,7 +78,7 @@ So the counts of failures are meaningful, and latencies and rates are pessimisti
 | A light caller had no fetch in flight | One with 10 reads/s never counted as light, and waited 490 ms in the test's model | Up to 16 MiB |
 | A wait of 1 s behind any 32 waiters | By calculation, it refuses 25 reads/s offered to a gateway that serves 20 for a while, as on machines with steal time | Only above 1.5 times the admissions |
 | A caller's window could stay at 8 MiB for 30 s | The 23 reads/s above | 16 MiB and 10 s. **Not measured again** |
-| A connection was refused while 128 replaced ones were open | A greedy key that reconnects at once keeps that many open. This is inferred from the code and the message of the 57 failures | It waits up to 2 s. **Only a unit test covers it** |
+| A connection was refused while 128 replaced ones were open | A greedy key that reconnects at once keeps that many open. This is inferred from the code and the message of the failures | It waits up to 2 s. **Only a unit test covers it** |
 | A query was admitted with 32 KiB, and then grew by its lines | Admitted queries filled the pool, and failed to grow | 1 MiB until it is parsed. **Only a unit test covers it** |
 
 ## Open
