@@ -67,6 +67,7 @@ So the counts of failures are meaningful, and latencies and rates are pessimisti
 | The same with one gateway and 12 nodes, slowed 5 times | 69 and 176 ms. But the greedy key fell from 138 to **23 reads/s**, and **57 of 240 light reads failed** at 8,500 connections, see below |
 | `main --tenth --rate 1200 --seconds 15`, slowed 14 times | No refusal, but a **p99 of 408 ms**. 733 of the 836 late reads were in the first six seconds, in which threads waited 0.4 to 1.7 ms per timeslice |
 | The same, slowed 16 times | No refusal, but a **p99 of 1,434 ms**, again in the seconds with such waits. The fetches alone, which exclude the queue, had a p99 of 1,385 ms, and of 417 ms in the first run |
+| `overload-disks --data-gibibytes 4 --seconds 8`, slowed 8 times | 1,639 reads/s with the disks always busy, after 1,229 in the closed loop. Recovery after 3 s |
 | `overload-links --data-gibibytes 2 --seconds 15`, slowed 3 times | **77 reads/s** of the 88 needed, and **recovery after 9 s**. The closed loop had 57, so the overload was only 1.6 times the links' capacity |
 
 ## What failed
