@@ -155,6 +155,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [What the grid and the depth each gain and cost](layout-and-depth.md)
 - [Figures with 48 slots](figures-with-48-slots.md)
 - [The main job at full size](full-size.md)
+- [The main job on many machines](many-machines.md)
 - [The real load on several machines](several-machines.md)
 - [The main job during a rolling restart and ten losses](main-job-under-faults.md)
 - [The time of every command](command-timings.md)
