@@ -40,13 +40,13 @@ boto3's `upload_file` wrote a miniSEED file of 370 MB to a small cluster with st
 The mission asks for three times the usual ingest, which is 140 MB/s on 60 disks. These are single runs of `main --tenth --ingest-factor 3.01` at 500 reads/s, so two nodes also fail and are repaired.
 Disks and links were emulated, and the clocks slowed 8 times on a busy 32-core machine. The build had groups, but not yet the unbuffered TLS transport or the common admission queue.
 
-| | PutObject |
-|---|---|
-| Result | Passed |
-| Ingest, MB/s | 139 |
-| Reads: p99, and p99 of the worst second, ms | 109, 157 |
-| Uploads: median, p99, s | 0.95, 2.3 |
-| Mean disk utilization; the appends' share of it | 34%; 20% |
+| | PutObject | Parts of 8 MiB |
+|---|---|---|
+| Result | Passed | Passed |
+| Ingest, MB/s | 139 | 136 |
+| Reads: p99, and p99 of the worst second, ms | 109, 157 | 95, 170 |
+| Uploads: median, p99, s | 0.95, 2.3 | 2.3, 6.4 |
+| Mean disk utilization; the appends' share of it | 34%; 20% | 39%; 28% |
 
 ## What remains
 
