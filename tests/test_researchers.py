@@ -111,6 +111,7 @@ def test_files_are_found_by_time_on_all_pages(cluster, file_system, bucket, monk
     files = file_system.find_files(f"clast://{bucket}/", "DAS.a+?", start, "2024-03-01T00:03:00")
     assert [file.path for file in files] == [f"{bucket}/DAS.a+b é{index}" for index in (1, 2, 3)]
     assert (files[0].size, files[0].start) == (4, start.replace(second=0))
+    assert len(file_system.find_files(bucket, ["DAS.a+b", "other"])) == 10
     assert file_system.find_files(bucket, asof=MIDNIGHT) == []
     with pytest.raises(OSError, match="yesterday"):
         file_system.find_files(bucket, start="yesterday")

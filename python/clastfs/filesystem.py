@@ -69,19 +69,20 @@ class ClastFileSystem(S3FileSystem):  # type: ignore[misc]
     def find_files(
         self,
         bucket: str,
-        source: str = "*",
+        source: str | Collection[str] = "*",
         start: Time | str | None = None,
         end: Time | str | None = None,
         asof: Time | str | None = None,
     ) -> list[TimedFile]:
         """Return the files whose stated time ranges overlap `start` to `end`, by start time.
 
-        `source` is a comma-separated list of patterns with `*` and `?`. Times are in UTC unless
-        they have an offset. To read the files of a past `asof`, turn `follow_corrections` off.
+        `source` has patterns with `*` and `?`, in a list or separated by commas. Times are in UTC
+        unless they have an offset. To read the files of a past `asof`, turn `follow_corrections` off.
         """
         name, times = self._strip_protocol(bucket), {"start": start, "end": end, "asof": asof}
+        patterns = source if isinstance(source, str) else ",".join(source)
         files: list[TimedFile] = sync(
-            self.loop, fetch_timed_files, self._gateways, name, source, **times
+            self.loop, fetch_timed_files, self._gateways, name, patterns, **times
         )
         return files
 
