@@ -74,6 +74,9 @@ pub(super) enum OpenError {
     /// Not an outage, because the next attempt can do without the holder.
     #[error(transparent)]
     AvoidableHolder(HolderError),
+    /// The tail of a sealed volume could not be checked. The next attempt chooses another volume.
+    #[error(transparent)]
+    UncheckedVolume(MetadataError),
 }
 
 /// A volume to reopen or create.
@@ -272,8 +275,11 @@ impl Opener {
                 // Another gateway kept the tail first.
                 Err(MetadataError::Rejected(Rejection::Conflict)) => continue,
                 Err(error) => {
-                    (self.unchecked_volumes.lock()).extend(reopened.map(|id| (id, Instant::now())));
-                    return Err(error.into());
+                    let Some(id) = reopened else {
+                        return Err(error.into());
+                    };
+                    self.unchecked_volumes.lock().insert(id, Instant::now());
+                    return Err(OpenError::UncheckedVolume(error));
                 }
             }
             let session = self.cluster.session;

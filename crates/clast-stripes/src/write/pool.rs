@@ -173,6 +173,7 @@ impl PoolState {
         self.open_error = Some(error.to_string());
         self.failing_since = match error {
             OpenError::Starting | OpenError::AvoidableHolder(_) => None,
+            OpenError::UncheckedVolume(_) => self.failing_since,
             _ => self.failing_since.or(Some(Instant::now())),
         };
         let was_unavailable = self.is_unavailable;
@@ -392,7 +393,24 @@ impl VolumePool {
 
 #[cfg(test)]
 mod tests {
+    use clast_metadata::MetadataError;
+
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn volumes_that_cannot_be_checked_are_no_outage() {
+        for (build_error, expected) in [
+            (OpenError::UncheckedVolume as fn(_) -> _, false),
+            (OpenError::Metadata, true),
+        ] {
+            let mut state = PoolState::default();
+            for _ in 0..2 {
+                state.record_failure(&build_error(MetadataError::Unavailable(String::new())));
+                tokio::time::advance(OUTAGE_GRACE_PERIOD).await;
+            }
+            assert_eq!(state.is_unavailable, expected);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn among_many_gateways_only_a_writer_opens_all_its_volumes() {
