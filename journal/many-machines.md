@@ -70,3 +70,17 @@ Change C shares the volumes of 16 gateways among all, and pauses between polls. 
 **The third run had worse machines**, three of which missed their probes before any load. They were avoided while the dataset was stored, so rebalancing then moved about 5,000 slots, which ran on into the measurement.
 Uploads waited for slow holders instead, and sent about three times their bytes. A node that writes had avoided was the emptiest when its slow state ended, so by reading, every new volume chose it.
 Change D places new volumes away from nodes that lag or were slow in the last 2 minutes.
+
+**A fourth run, with D (`c276ebc6`), ended before its measurement, so the effect of D is unknown.** While the dataset was stored, one gateway could not check the tail of a sealed volume, probably because it raced with moves.
+That counted towards an outage of writes, so an upload got a 503, its `clast bench` exited, and the other machines waited at the barrier. Such a check now makes the opener choose another volume.
+The logs of 132 machines had 7,000 moves of rebalancing, many of slots with 1.5 kB, and 1,239 open volumes that were sealed under their writers.
+
+## What stands in the way
+
+| Target | Best result at this size | Obstacle |
+|---|---|---|
+| At most 0.1% refused | 0.65% | Two thirds of those were at the ten machines with over 30% steal time. Machines with under 5% refused 19 of 236,000 reads in both runs |
+| No failed upload | 10% failed | An upload needs all 50 holders. In that run the `cluster` group was the limit, and in the next one slow holders were |
+| Repair complete under load | 90% | The last tenth took 16 s, and 400 spans of the whole run failed on a silent hop |
+
+Rebalancing ignores how little data a slot has. A threshold would end the moves in a nearly empty cluster, and is the next thing to try. The runs took about 450 core-hours.
