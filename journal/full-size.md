@@ -134,3 +134,71 @@ Before the changes to the pools and the emulator's buffers, the machine used at 
 ### What the metrics cannot say
 
 A fetch is split by its last response, because that needs no state in the planner of hedges. `link` therefore includes a paused or busy process at either end. Manifest lookups are timed apart from fetches, so the two do not add up for one read.
+
+## With the fair queue and the new transport
+
+`run_testbed.py main --full-size`, started with `chrt -r 1` on a 32-core machine that other work kept 90 to 100% busy. Disks and links are emulated. Each row is one run, all passed, and none was discarded.
+`3d83f44f` was built without LTO.
+
+| Build | Options | Factor | Median, p99, worst second, ms | Refused | Disk ms per read | Repair: MB/s; half, 90%, all, s |
+|---|---|---|---|---|---|---|
+| `ae64a39d` | `--rate 5000` | 10 | 51, 89, 164 | 0 | 37 | 243; 8.6, 9.8, 11.1 |
+| `ae64a39d` | `--rate 5500 --whole-site` | 12 | 55, 125, 256 | 0 | 47 | |
+| `ae64a39d` | `--rate 9000 --stall-percent 1` | 16 | 54, 167, 241 | 6 | 35 | 114 |
+| `3d83f44f` | `--rate 5000` | 9 | 51, 87, 163 | 0 | 35 | **373**, of a target of 400; 6.8, 8.0, 8.6 |
+| `3d83f44f` | `--rate 12000` | 16 | 59, 177, 229 | 0 | 33 | 119; 9.1, 12.1, 16.2 |
+
+The repair beside 5,000 reads/s lasts 3.7 s, and is polled every 0.5 s. At 12,000, the slowest reads wait in the queues of the busiest disks, a third of them in the damaged site:
+
+```
+Where the time goes (12000/s):
+                  measured   limit  how the limit is counted
+Reads/s             11,873  20,758  580 working disks, always busy
+Disk ms per read      33.2    27.9  a seek and 4 MiB (27.3), and its share of the ingest, without seeks
+Median read, ms         59      43  a round trip, a seek and 1 MiB
+Repair, s             16.2     5.1  the repair delay, and writing the slots to the site's other disks
+
+Reads, ms                              median   p90    p99  fastest 90%  slowest 1%
+At the client                              59   102    177
+Metadata                                   <1    <1     <1
+Fetch from the nodes                       65   109    169           64         209
+  waiting for a late or failed holder     0.0   0.0    0.6          0.0         6.9
+  disk queue                             18.4  60.9  121.2         20.0       141.8
+  disk service                           16.5  16.0   15.2         16.6        15.0
+  link, and CPU at both ends             29.7  32.0   32.0         27.4        45.3
+  CPU after the last response             0.0   0.0    0.0          0.0         0.0
+The slowest 1% waited for: direct 74%, recovery 26%
+  by site: site-1 32%, site-4 20%, site-6 14%, site-3 13%, site-2 11%, site-5 10%
+  by node: node-282 5%, node-447 5%, node-222 4%, node-149 3%, node-504 3%, of 314 nodes
+Runs per read: direct 1.81, local_recovery 0.08, hedge 0.02, retry 0.00, internal 0.00
+
+Disk reads of clients  per second  queue, ms  service, ms
+  site-1                    3,179       19.4         14.8
+  site-2                    3,628       14.4         14.7
+  site-3                    3,658       15.3         14.7
+  site-4                    3,817       17.3         14.7
+  site-5                    3,681       14.4         14.7
+  site-6                    3,687       15.1         14.7
+The longest queues
+  node-447-disk-0              46       61.6         15.7
+  node-149-disk-0              46       49.1         16.0
+  node-557-disk-0              47       48.2         15.0
+  node-152-disk-0              44       47.7         14.4
+  node-282-disk-0              49       46.9         15.3
+Disk time: client_read 90%, append 8%, repair 1%, background 1%
+Each disk busy (p10, median, p90, highest): 54%, 68%, 79%, 92%
+All disks busy: 62% before the failure, 67% after it
+
+Repair of 1,647 MB, s from the failure (start, half, 90%, all): 2.4, 9.1, 12.1, 16.2
+Phases of transfers                   count  mean, ms
+  drawing and certifying rows           762         0
+  the command that begins them          752        72
+  waiting for the rate between sites    893         0
+  opening the new file                  870       219
+  waiting for permits and node rates    863       295
+  a chain across sites                  214     1,091
+  a chain within a site                 642       750
+  syncing the new file                  851       216
+  the audit                             837       332
+  the commit, and a new view            672        93
+```

@@ -85,7 +85,7 @@ are being planned or begun is the next thing to try.
 
 - **A helper in every volume.** On 120 nodes, the node's 439 MB took 12.8 s, and one node needs 13.1 s to send that much. The limit spreads the work over the whole site, but a single loss has fixed helpers, and the node had about six full slots.
   Cross groups could relieve such a helper, for five rows between sites.
-- **Beside 1,200 reads/s at a tenth**, repair ran at 33 MB/s with a read p99 of 163 ms. Permits took 1.6 s and chains 1.0 to 1.3 s, because the site's 8 disks are the limit. The full size was not run after these changes.
+- **Beside 1,200 reads/s at a tenth**, repair ran at 33 MB/s with a read p99 of 163 ms. Permits took 1.6 s and chains 1.0 to 1.3 s, because the site's 8 disks are the limit. At [full size](full-size.md#with-the-fair-queue-and-the-new-transport), it ran at 373 MB/s beside 5,000 reads/s.
 - **All at once.** The scenario has 14 volumes with data, each of which lacks a slot, and a volume under repair is not moved. The last repair ended at 33 s in "before", and the join and the drain mostly followed it.
 - **Where the disks are the limit**, nothing was changed or [measured again](repair-admission.md#where-the-disks-are-the-limit). A batch takes 21 ms and its seek 8, so a busy disk gives 72% of the limit. The audit of a slot of 69 MiB follows its only span, which leaves a
   single slot about 44% (calculated). `transfers` beside reads was not run.
