@@ -77,7 +77,8 @@ class ClastFileSystem(S3FileSystem):  # type: ignore[misc]
         """Return the files whose stated time ranges overlap `start` to `end`, by start time.
 
         `source` has patterns with `*` and `?`, in a list or separated by commas. Times are in UTC
-        unless they have an offset. To read the files of a past `asof`, turn `follow_corrections` off.
+        unless they have an offset. To read the files of a past `asof`, turn
+        `follow_corrections` off.
         """
         name, times = self._strip_protocol(bucket), {"start": start, "end": end, "asof": asof}
         patterns = source if isinstance(source, str) else ",".join(source)
