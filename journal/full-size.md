@@ -147,6 +147,7 @@ A fetch is split by its last response, because that needs no state in the planne
 | `ae64a39d` | `--rate 9000 --stall-percent 1` | 16 | 54, 167, 241 | 6 | 35 | 114 |
 | `3d83f44f` | `--rate 5000` | 9 | 51, 87, 163 | 0 | 35 | **373**, of a target of 400; 6.8, 8.0, 8.6 |
 | `3d83f44f` | `--rate 12000` | 16 | 59, 177, 229 | 0 | 33 | 119; 9.1, 12.1, 16.2 |
+| `3d83f44f` | `--rate 12000`, without other work | 13 | 59, 170, 211 | 0 | 33 | 171 |
 
 The repair beside 5,000 reads/s lasts 3.7 s, and is polled every 0.5 s. At 12,000, the slowest reads wait in the queues of the busiest disks, a third of them in the damaged site:
 
